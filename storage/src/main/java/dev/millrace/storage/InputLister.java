@@ -10,25 +10,15 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Expands the inputs of one job into a manifest. */
 final class InputLister {
-  /** The suffixes of files that Hadoop, Flume and download tools rename when they are complete. */
-  private static final Pattern INCOMPLETE_SUFFIX =
-      Pattern.compile(
-          "(?i)\\.(_COPYING_|te?mp(\\.(gz|zst|bz2|snappy|lz4|deflate))?|inprogress|crdownload|filepart"
-              + "|partial|part)$|\\.inprogress(?=\\.[-0-9a-f]+$)");
-
-  private static final String COPYING_DIRECTORY = "._COPYING_/";
-
   /** The search of a directory, by its canonical path, for the remaining components of a glob. */
   private record Search(StoragePath directory, List<String> patterns) {}
 
-  private record SearchResult(boolean usedCanonicalPath, boolean hasFile) {}
+  private record SearchResult(StoragePath usedName, boolean hasFile) {}
 
   private interface DirectoryVisitor {
     boolean addFiles() throws StorageException;
@@ -37,6 +27,8 @@ final class InputLister {
   private final Storage storage;
   private final boolean allowEmpty;
   private final ListingScope scope;
+  private final DirectoryVersions directories;
+  private final IncompleteNames incompleteNames = new IncompleteNames();
   private final TableFormats tables = new TableFormats();
   private final Map<String, InputFile> filesByIdentity = new HashMap<>();
   private final Map<StoragePath, List<LocatedStatus.Block>> blocks = new HashMap<>();
@@ -51,10 +43,9 @@ final class InputLister {
       new ConcurrentHashMap<>();
   private final AtomicLong prefetchedEntryCount = new AtomicLong();
 
-  /** Whether the current input spells out the suffix of a directory that is being copied. */
-  private boolean namesCopyingDirectory;
-
-  InputLister(Storage storage, boolean allowEmpty, ListingScope scope) {
+  InputLister(
+      Storage storage, boolean allowEmpty, ListingScope scope, DirectoryVersions directories) {
+    this.directories = directories;
     this.scope = scope;
     this.allowEmpty = allowEmpty;
     this.storage = storage;
@@ -67,6 +58,7 @@ final class InputLister {
     for (StoragePath input : new TreeSet<>(inputs)) {
       addInput(input);
     }
+    incompleteNames.checkAllNamed();
     List<InputFile> files =
         filesByIdentity.values().stream().sorted(Comparator.comparing(InputFile::path)).toList();
     for (int index = 1; index < files.size(); index++) {
@@ -109,7 +101,38 @@ final class InputLister {
   private Optional<FileStatus> findStatus(StoragePath path) throws StorageException {
     Optional<FileStatus> status = storage.findStatus(path);
     addToScope(path);
+    status.ifPresent(directories::addStatus);
+    if (status.isPresent()) {
+      checkNoDanglingLink(status.get());
+    } else if (path.isLocal()) {
+      Optional<FileStatus> ancestor = Optional.empty();
+      for (StoragePath child = path;
+          ancestor.isEmpty() && !child.isRoot();
+          child = child.getParent()) {
+        ancestor = storage.findStatus(child.getParent());
+      }
+      if (ancestor.isPresent()) {
+        checkNoDanglingLink(ancestor.get());
+      }
+    }
     return status;
+  }
+
+  /** The target of such a link may be a directory of input files, on a disk that is not mounted. */
+  private void checkNoDanglingLink(FileStatus status) throws StorageException {
+    if (status.kind() == FileStatus.Kind.OTHER
+        && !(status.path().isLocal()
+            && storage
+                .findStatus(resolveLinks(status.path()))
+                .filter(target -> target.kind() == FileStatus.Kind.OTHER)
+                .isPresent())) {
+      throw createKindFailure(status.path());
+    }
+  }
+
+  private static StorageException createKindFailure(StoragePath path) {
+    return new StorageException(
+        "Input is a dangling symbolic link, pipe, socket or device: " + path);
   }
 
   private void addToScope(StoragePath path) throws StorageUnavailableException {
@@ -124,7 +147,6 @@ final class InputLister {
 
   private void addInput(StoragePath namedInput) throws StorageException {
     StoragePath input = namedInput.isLocal() ? namedInput : resolveLiteralPrefix(namedInput);
-    namesCopyingDirectory = (input.path() + "/").contains(COPYING_DIRECTORY);
     boolean found = false;
     // An existing path is literal, whatever characters it contains.
     Optional<FileStatus> literal = findLiteral(input);
@@ -181,12 +203,19 @@ final class InputLister {
     }
     if (!Glob.isPattern(pattern)
         || (!pattern.contains("*") && findStatus(base.resolve(pattern)).isPresent())) {
+      incompleteNames.addNamedPath(base.resolve(pattern));
       return addMatches(base.resolve(pattern), remaining);
     }
     Predicate<String> matcher = Glob.compileName(pattern);
     if (findStatus(base).filter(FileStatus::isDirectory).isEmpty()) {
       return false;
     }
+    return searchOnce(base, patterns, () -> addMatchingEntries(base, pattern, matcher, remaining));
+  }
+
+  private boolean addMatchingEntries(
+      StoragePath base, String pattern, Predicate<String> matcher, List<String> remaining)
+      throws StorageException {
     boolean found = false;
     for (LocatedStatus entry :
         listEntries(base, matcher, remaining.isEmpty() || Glob.isPattern(remaining.getFirst()))) {
@@ -195,8 +224,11 @@ final class InputLister {
         skippedPaths.add(path);
       } else if (remaining.isEmpty()) {
         found |= addEntry(entry, pattern);
-      } else if (entry.status().isDirectory()) {
-        found |= addMatches(path, remaining);
+      } else if (!entry.status().isDirectory()) {
+        checkNoDanglingLink(entry.status());
+      } else if (addMatches(path, remaining)) {
+        incompleteNames.addEntry(storage, entry.status(), pattern);
+        found = true;
       }
     }
     return found;
@@ -206,15 +238,18 @@ final class InputLister {
       throws StorageException {
     return searchOnce(
         base,
-        patterns,
+        Stream.concat(Stream.of(Glob.ANY_DEPTH), patterns.stream()).toList(),
         () -> {
           boolean found = addMatches(base, patterns);
           for (LocatedStatus entry : listEntries(base, _ -> true, true)) {
             StoragePath path = entry.status().path();
             if (entry.status().isDirectory() && entry.status().isHidden()) {
               skippedPaths.add(path);
-            } else if (entry.status().isDirectory()) {
-              found |= addMatchesAtAnyDepth(path, patterns);
+            } else if (entry.status().isDirectory() && addMatchesAtAnyDepth(path, patterns)) {
+              incompleteNames.addEntry(storage, entry.status(), Glob.ANY_DEPTH);
+              found = true;
+            } else if (!entry.status().isHidden()) {
+              checkNoDanglingLink(entry.status());
             }
           }
           return found;
@@ -222,6 +257,7 @@ final class InputLister {
   }
 
   private boolean addPath(FileStatus status, String namePattern) throws StorageException {
+    incompleteNames.addNamedPath(status.path());
     return status.isDirectory()
         ? addDirectory(status.path())
         : addEntry(storage.listLocated(status.path()).getFirst(), namePattern);
@@ -234,17 +270,23 @@ final class InputLister {
    */
   private boolean addEntry(LocatedStatus entry, String namePattern) throws StorageException {
     StoragePath path = entry.status().path();
-    return switch (entry.status().kind()) {
-      case FILE -> {
-        checkComplete(entry, namePattern);
-        addFile(entry);
-        yield true;
-      }
-      case DIRECTORY -> addDirectory(path);
-      case OTHER ->
-          throw new StorageException(
-              "Input is a dangling symbolic link, pipe, socket or device: " + path);
-    };
+    boolean found =
+        switch (entry.status().kind()) {
+          case FILE -> {
+            checkClosed(entry);
+            addFile(entry);
+            yield true;
+          }
+          case DIRECTORY -> {
+            directories.addStatus(entry.status());
+            yield addDirectory(path);
+          }
+          case OTHER -> throw createKindFailure(path);
+        };
+    if (found) {
+      incompleteNames.addEntry(storage, entry.status(), namePattern);
+    }
+    return found;
   }
 
   private boolean addDirectory(StoragePath directory) throws StorageException {
@@ -265,18 +307,17 @@ final class InputLister {
         });
   }
 
-  /** Searches a directory under the first of its names, and again under its canonical path. */
+  /** Searches a directory under the first of its names, and again under each preferred one. */
   private boolean searchOnce(StoragePath directory, List<String> patterns, DirectoryVisitor visitor)
       throws StorageException {
     var search = new Search(resolveLinks(directory), patterns);
-    boolean isCanonical = search.directory().equals(directory);
     SearchResult previous = searches.get(search);
-    if (previous != null && (previous.usedCanonicalPath() || !isCanonical)) {
+    if (previous != null && compareNames(directory, previous.usedName()) >= 0) {
       return previous.hasFile();
     }
-    searches.put(search, new SearchResult(isCanonical, false));
+    searches.put(search, new SearchResult(directory, false));
     boolean found = visitor.addFiles();
-    searches.put(search, new SearchResult(isCanonical, found));
+    searches.put(search, new SearchResult(directory, found));
     return found;
   }
 
@@ -297,7 +338,10 @@ final class InputLister {
                 .sorted(Comparator.comparing(entry -> entry.status().path().path()))
                 .toList();
     for (LocatedStatus entry : entries) {
-      TableFormats.checkEntry(entry.status());
+      tables.checkEntry(entry.status());
+      if (!entry.status().isHidden()) {
+        directories.addStatus(entry.status());
+      }
       if (entry.status().kind() == FileStatus.Kind.OTHER) {
         addToScope(entry.status().path()); // A link dangles while its target is replaced.
       }
@@ -323,25 +367,19 @@ final class InputLister {
     return entries;
   }
 
-  private void checkComplete(LocatedStatus entry, String namePattern) throws StorageException {
+  private static void checkClosed(LocatedStatus entry) throws StorageException {
     StoragePath path = entry.status().path();
     if (entry.openForWriting()) {
-      throw new StorageException("Input file is still open for writing: " + path);
-    }
-    if (path.path().contains(COPYING_DIRECTORY) && !namesCopyingDirectory) {
       throw new StorageException(
-          "Input file " + path + " is in a directory whose copy is incomplete");
-    }
-    Matcher suffix = INCOMPLETE_SUFFIX.matcher(path.getName());
-    if (suffix.find() && !namePattern.contains(suffix.group())) {
-      throw new StorageException(
-          ("Input file %s is incomplete, as its suffix %s shows. Wait until it is renamed, delete"
-                  + " it, or select files with a glob. An input that spells %2$s out reads it.")
-              .formatted(path, suffix.group()));
+          "Input file is still open for writing"
+              + (path.path().contains("/.snapshot/")
+                  ? ", or may have been when the snapshot was taken: "
+                  : ": ")
+              + path);
     }
   }
 
-  /** Of several names of one file, keeps its canonical path, or else the first in byte order. */
+  /** Of several names of one file, keeps the preferred one, or else the first in byte order. */
   private void addFile(LocatedStatus entry) throws StorageException {
     FileStatus status = entry.status();
     StoragePath path = status.path();
@@ -352,13 +390,14 @@ final class InputLister {
     tables.addFile(canonicalPath);
     InputFile file =
         new InputFile(path, status.fileId(), status.length(), status.modificationTimeNanos());
-    filesByIdentity.merge(
-        identifyFile(file, canonicalPath),
-        file,
-        BinaryOperator.minBy(
-            Comparator.comparing(
-                    (InputFile named) -> path.isLocal() && !named.path().equals(canonicalPath))
-                .thenComparing(InputFile::path)));
+    String identity = identifyFile(file, canonicalPath);
+    InputFile previous = filesByIdentity.putIfAbsent(identity, file);
+    if (previous != null) {
+      int order = compareNames(path, previous.path());
+      if (order < 0 || (order == 0 && path.compareTo(previous.path()) < 0)) {
+        filesByIdentity.put(identity, file);
+      }
+    }
     if (filesByIdentity.size() > InputManifest.MAX_FILE_COUNT) {
       throw new StorageException(
           "The input has more than " + InputManifest.MAX_FILE_COUNT + " files");
@@ -366,6 +405,31 @@ final class InputLister {
     if (!entry.blocks().isEmpty()) {
       blocks.put(path, entry.blocks());
     }
+  }
+
+  /**
+   * Orders two names of one file or directory, the preferred one first. That has fewer symbolic
+   * links, or else more {@code COLUMN=VALUE} components, since those give its rows columns.
+   */
+  private int compareNames(StoragePath first, StoragePath second) throws StorageException {
+    if (!first.isLocal() || first.equals(second)) {
+      return 0;
+    }
+    int order = Integer.compare(countLinks(first), countLinks(second));
+    return order != 0 ? order : Integer.compare(countPartitions(second), countPartitions(first));
+  }
+
+  private int countLinks(StoragePath path) throws StorageException {
+    StoragePath canonicalPath = resolveLinks(path);
+    if (canonicalPath.equals(path)) {
+      return 0;
+    }
+    boolean isLink = !resolveLinks(path.getParent()).resolve(path.getName()).equals(canonicalPath);
+    return countLinks(path.getParent()) + (isLink ? 1 : 0);
+  }
+
+  private static int countPartitions(StoragePath path) {
+    return path.isRoot() ? 0 : countPartitions(path.getParent()) + (path.isPartition() ? 1 : 0);
   }
 
   /** Only local paths hold links: the others were resolved before they were listed. */

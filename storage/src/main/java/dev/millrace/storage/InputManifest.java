@@ -40,7 +40,7 @@ public record InputManifest(
   public static InputManifest pinInputs(
       Storage storage, List<StoragePath> inputs, boolean allowEmpty, ListingScope scope)
       throws StorageException {
-    return new InputLister(storage, allowEmpty, scope).listInputs(inputs);
+    return StableListing.listInputs(storage, inputs, allowEmpty, scope);
   }
 
   public long getTotalBytes() {

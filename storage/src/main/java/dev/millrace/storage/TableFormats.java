@@ -1,12 +1,13 @@
 package dev.millrace.storage;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Matcher;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 
 /**
@@ -25,17 +26,36 @@ final class TableFormats {
   private static final Marker ICEBERG = new Marker("Iceberg", "metadata");
   private static final List<Marker> HIDDEN_MARKERS = List.of(DELTA, HUDI, SPARK_SINK);
 
+  /** Hive pads a write ID to seven digits, and starts those of a converted table at 10000001. */
   private static final Pattern HIVE_DIRECTORY =
-      Pattern.compile("base_0\\d{6}(_v\\d+)?|(delete_)?delta_0\\d{6}_\\d{7}(_\\d{4})?(_v\\d+)?");
+      Pattern.compile("(base_\\d{7,}|(delete_)?delta_\\d{7,}_\\d{7,}(_\\d{4,})?)(_v\\d+)?");
+
+  /** Such a name, with dates or epoch times, is Hive's only if its files have Hive's names too. */
+  private static final Pattern DATED_DIRECTORY =
+      Pattern.compile(
+          "(base|delta)(_((19|20)\\d\\d[01]\\d[0-3]\\d|[0-3]\\d[0-3]\\d(?<!00)20\\d\\d|\\d{10,}))+(_\\d{4,})?");
+
+  private static final Pattern HIVE_FILE =
+      Pattern.compile("(bucket_\\d{5}|\\d{6}_\\d+(_copy_\\d+)?)(_\\d+)?(\\.\\w+)?");
+  private static final Pattern ICEBERG_METADATA_FILE =
+      Pattern.compile("(v\\d+|\\d{5,}-.*|(\\d+-)?[-0-9a-f]{36})(\\.gz)?\\.metadata\\.json(\\.gz)?");
+
+  /** Delta Lake, Hudi and Iceberg store no rows as text, but their files need not have a suffix. */
+  private static final Pattern TEXT_FILE =
+      Pattern.compile("(?i)\\.(csv|tsv|txt|log|json|jsonl|ndjson)(?!\\.parquet)(\\.\\w+)?$");
+
   private static final Pattern DUCKLAKE_FILE =
       Pattern.compile("ducklake-[-0-9a-f]{36}.*\\.parquet");
-  private static final Pattern DATABRICKS_FILE = Pattern.compile("part-\\d+-tid-(\\d+)-.*");
 
   /** A directory that is a table if it has the marker. */
   private record Candidate(StoragePath root, Marker marker) {}
 
   private final Set<Candidate> candidates = new LinkedHashSet<>();
   private final Map<StoragePath, String> transactionsByDirectory = new HashMap<>();
+  private final Set<StoragePath> databricksDirectories = new TreeSet<>();
+
+  /** The listed directories that have an entry with the name of Iceberg's marker. */
+  private final Set<StoragePath> metadataParents = new HashSet<>();
 
   /** Returns the format whose hidden metadata directory is in {@code root}. */
   static Optional<String> findFormat(Storage storage, StoragePath root) throws StorageException {
@@ -48,7 +68,16 @@ final class TableFormats {
   }
 
   /** Fails if an entry that the input matches shows that its directory is a table. */
-  static void checkEntry(FileStatus entry) throws StorageException {
+  void checkEntry(FileStatus entry) throws StorageException {
+    String name = entry.path().getName();
+    if (entry.isDirectory()) {
+      checkNoHiveDirectory(entry.path(), ""); // Even an empty base supersedes the files beside it.
+    }
+    if (name.equals(ICEBERG.path())) {
+      metadataParents.add(entry.path().getParent());
+    } else if (DatabricksTransactions.isMarker(name)) {
+      databricksDirectories.add(entry.path().getParent());
+    }
     for (Marker marker : HIDDEN_MARKERS) {
       if (entry.isDirectory() && marker.path().equals(entry.path().getName())) {
         throw createFailure(entry.path().getParent(), marker);
@@ -64,33 +93,51 @@ final class TableFormats {
     String name = file.getName();
     StoragePath directory = file.getParent();
     StoragePath root = directory.getTableRoot();
-    if (HIVE_DIRECTORY.matcher(directory.getName()).matches()) {
-      throw createFailure(
-          directory.getParent().getTableRoot(), new Marker("Hive ACID", directory.getName()));
-    }
     if (DUCKLAKE_FILE.matcher(name).matches()) {
       throw createFailure(root, new Marker("DuckLake", name));
     }
-    Matcher transaction = DATABRICKS_FILE.matcher(name);
-    if (transaction.matches()
-        && !transactionsByDirectory
-            .computeIfAbsent(directory, _ -> transaction.group(1))
-            .equals(transaction.group(1))) {
-      throw createFailure(root, new Marker("Databricks with several transactions", name));
+    Optional<String> transaction = DatabricksTransactions.findTransaction(name);
+    if (transaction.isPresent()) {
+      databricksDirectories.add(directory);
+      if (!transactionsByDirectory
+          .computeIfAbsent(directory, _ -> transaction.get())
+          .equals(transaction.get())) {
+        throw createFailure(root, new Marker("Databricks with several transactions", name));
+      }
     }
-    candidates.add(new Candidate(root, SPARK_SINK));
+    // A table's own directory may be named like a partition.
+    for (StoragePath ancestor = directory;
+        candidates.add(new Candidate(ancestor, SPARK_SINK)) && ancestor.isPartition(); ) {
+      ancestor = ancestor.getParent();
+    }
     if (directory.getName().startsWith("bucket-")) {
       candidates.add(new Candidate(directory.getParent().getTableRoot(), PAIMON));
     }
-    // The partition directories of these formats can have any name.
-    while (name.endsWith(".parquet")
-        && !root.isRoot()
-        && candidates.add(new Candidate(root, DELTA))) {
-      candidates.add(new Candidate(root, HUDI));
-      if (root.getName().equals("data")) {
-        candidates.add(new Candidate(root.getParent(), ICEBERG));
+    // The subdirectories of these formats can have any name.
+    boolean isText = TEXT_FILE.matcher(name).find();
+    for (StoragePath ancestor = directory; !ancestor.isRoot(); ancestor = ancestor.getParent()) {
+      checkNoHiveDirectory(ancestor, name);
+      if (!isText && candidates.add(new Candidate(ancestor, DELTA))) {
+        candidates.add(new Candidate(ancestor, HUDI));
+        candidates.add(new Candidate(ancestor, ICEBERG));
       }
-      root = root.getParent().getTableRoot();
+      // A table's log and a job's staging directory hold none of its rows, but _change_data does.
+      String ancestorName = ancestor.getName();
+      if (ancestorName.startsWith(".")
+          || (ancestorName.startsWith("_")
+              && !ancestor.isPartition()
+              && !name.endsWith(".parquet"))) {
+        break;
+      }
+    }
+  }
+
+  private static void checkNoHiveDirectory(StoragePath directory, String fileName)
+      throws StorageException {
+    String name = directory.getName();
+    if (HIVE_DIRECTORY.matcher(name).matches()
+        && (!DATED_DIRECTORY.matcher(name).matches() || HIVE_FILE.matcher(fileName).matches())) {
+      throw createFailure(directory.getParent().getTableRoot(), new Marker("Hive ACID", name));
     }
   }
 
@@ -104,8 +151,10 @@ final class TableFormats {
         candidates.stream()
             .filter(
                 candidate ->
-                    !(HIDDEN_MARKERS.contains(candidate.marker())
-                        && listedDirectories.contains(candidate.root())))
+                    !listedDirectories.contains(candidate.root())
+                        || candidate.marker().equals(PAIMON)
+                        || (candidate.marker().equals(ICEBERG)
+                            && metadataParents.contains(candidate.root())))
             .toList();
     if (!unknown.isEmpty()) {
       ConcurrentCalls.runForEach(
@@ -120,6 +169,13 @@ final class TableFormats {
             }
           });
     }
+    List<StoragePath> directories = List.copyOf(databricksDirectories);
+    if (!directories.isEmpty()) {
+      ConcurrentCalls.runForEach(
+          directories.getLast(),
+          directories,
+          directory -> DatabricksTransactions.checkAllCurrent(storage, directory));
+    }
   }
 
   private static boolean hasIcebergMetadata(Storage storage, StoragePath metadata)
@@ -127,7 +183,9 @@ final class TableFormats {
     try {
       return storage.exists(metadata)
           && storage.listLocated(metadata).stream()
-              .anyMatch(entry -> entry.status().path().getName().contains(".metadata.json"));
+              .anyMatch(
+                  entry ->
+                      ICEBERG_METADATA_FILE.matcher(entry.status().path().getName()).matches());
     } catch (StorageUnavailableException e) {
       throw e;
     } catch (StorageException _) {

@@ -86,6 +86,37 @@ class ErasureCodedInputTest {
     }
   }
 
+  @Test
+  @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void decodesATruncatedLocalBlockFromParity(@TempDir Path directory) throws Exception {
+    int blockBytes = (512 << 10) + 480;
+    byte[] content = new byte[(1 << 20) + blockBytes]; // The second data block has blockBytes.
+    new Random(1).nextBytes(content);
+    // The clients of a context share the first one's choice of block reader.
+    HdfsProcesses.writeSiteFile(directory, Map.of("dfs.client.context", "truncated-block"));
+    try (var hdfs = new HdfsProcesses(directory, List.of(), Map.of());
+        Storage storage = new RoutingStorage(Map.of("HADOOP_CONF_DIR", directory.toString()))) {
+      hdfs.startDaemons("namenode", "datanode0", "datanode1", "datanode2");
+      HdfsProcesses.awaitWritable(storage, hdfs.getRoot());
+      StoragePath file = hdfs.getRoot().resolve("striped");
+      writeStripedFile(file, content);
+      InputFile pinned = InputManifest.pinInputs(storage, List.of(file)).files().getFirst();
+      Path blockFile = getBlockFile(listStripedChecksumFiles(directory).get(1));
+      byte[] expected = Arrays.copyOfRange(content, START_OFFSET, content.length);
+
+      for (int length : new int[] {blockBytes - 480, 256 << 10, 0}) {
+        Files.write(blockFile, Arrays.copyOf(Files.readAllBytes(blockFile), length));
+
+        assertThat(Arrays.mismatch(storage.readFile(file), content)).isNegative();
+        assertThat(Arrays.mismatch(readFromStartOffset(storage, pinned), expected)).isNegative();
+      }
+    }
+  }
+
+  private static Path getBlockFile(Path checksumFile) {
+    return Path.of(checksumFile.toString().replaceFirst("_[0-9]+\\.meta$", ""));
+  }
+
   /** Returns them by index in the group: the IDs of striped blocks are negative, and ascend. */
   private static List<Path> listStripedChecksumFiles(Path directory) throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
@@ -98,7 +129,7 @@ class ErasureCodedInputTest {
 
   /** Fills the block of {@code checksumFile} with zeros. */
   private static void damageBlock(Path checksumFile, boolean losesChecksums) throws IOException {
-    Path blockFile = Path.of(checksumFile.toString().replaceFirst("_[0-9]+\\.meta$", ""));
+    Path blockFile = getBlockFile(checksumFile);
     Files.write(blockFile, new byte[(int) Files.size(blockFile)]);
     if (losesChecksums) {
       Files.delete(checksumFile);

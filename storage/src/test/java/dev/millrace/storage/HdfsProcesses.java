@@ -15,14 +15,14 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
 /** HDFS daemons on loopback, run from the class path of the local-hdfs module. */
-final class HdfsProcesses implements AutoCloseable {
+public final class HdfsProcesses implements AutoCloseable {
   private final Path directory;
   private final List<String> jvmOptions;
   private final List<String> arguments = new ArrayList<>();
   private final Map<String, Process> processes = new HashMap<>();
   final int nameNodePort;
 
-  HdfsProcesses(Path directory, List<String> jvmOptions, Map<String, String> settings)
+  public HdfsProcesses(Path directory, List<String> jvmOptions, Map<String, String> settings)
       throws IOException {
     this.directory = directory;
     this.jvmOptions = jvmOptions;
@@ -37,12 +37,12 @@ final class HdfsProcesses implements AutoCloseable {
     }
   }
 
-  StoragePath getRoot() {
+  public StoragePath getRoot() {
     return StoragePath.parse("hdfs://127.0.0.1:" + nameNodePort);
   }
 
   /** Starts daemons named by their role and an optional digit, and waits until they serve. */
-  void startDaemons(String... names) throws Exception {
+  public void startDaemons(String... names) throws Exception {
     for (String name : names) {
       Files.deleteIfExists(directory.resolve(name).resolve("ready"));
       List<String> command = createJavaCommand("../local-hdfs/target/lib/*", jvmOptions);
@@ -84,7 +84,7 @@ final class HdfsProcesses implements AutoCloseable {
   }
 
   /** Waits until a file can be written. Only transient failures may precede that. */
-  static void awaitWritable(Storage storage, StoragePath root) throws Exception {
+  public static void awaitWritable(Storage storage, StoragePath root) throws Exception {
     while (true) {
       try {
         storage.publishFile(root.resolve("probe-" + UUID.randomUUID()), new byte[1]);

@@ -5,30 +5,40 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.millrace.storage.hdfs.HdfsUser;
 import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.ViewDistributedFileSystem;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class HdfsStorageTest extends StorageContract {
   private static HdfsProcesses hdfs;
   private static Storage sharedStorage;
@@ -204,6 +214,7 @@ class HdfsStorageTest extends StorageContract {
   }
 
   @Test
+  @Order(Order.DEFAULT + 1) // The restart breaks the cached connections of other tests' clients.
   void outagesAreTransientAndNeverLookLikeLostData() throws Exception {
     StoragePath file = writeFile("a", "x");
     hdfs.killDaemon("datanode0");
@@ -236,6 +247,84 @@ class HdfsStorageTest extends StorageContract {
         .isExactlyInstanceOf(StorageException.class);
     assertThatThrownBy(() -> storage.deleteRecursively(partition))
         .isExactlyInstanceOf(StorageException.class);
+  }
+
+  @Test
+  void refusesASnapshotOfAFileThatWasOpen() throws IOException {
+    StoragePath snapshot = root.resolve(".snapshot/nightly");
+    try (var client = new DFSClient(URI.create(hdfs.getRoot().toString()), new Configuration());
+        StorageOutput output = storage.createFile(root.resolve("log"))) {
+      output.write(new byte[3 << 19]);
+      client.allowSnapshot(root.path());
+      client.createSnapshot(root.path(), "nightly");
+      assertThatThrownBy(() -> pinNames(snapshot)).hasMessageContaining("still open");
+
+      // Like dfs.namenode.snapshot.capture.openfiles, this fixes the length in the snapshot.
+      storage.setMode(root.resolve("log"), 0600);
+      output.finish();
+    }
+    assertThat(storage.getStatus(snapshot.resolve("log")).length()).isEqualTo(1 << 20);
+    assertThatThrownBy(() -> pinNames(snapshot.resolve("log"))).hasMessageContaining("still open");
+
+    storage.createDirectory(root.resolve("archive"));
+    storage.moveFile(root.resolve("log"), root.resolve("archive/log"));
+    assertThatThrownBy(() -> pinNames(snapshot)).hasMessageContaining("still open");
+
+    storage.deleteRecursively(root.resolve("archive"));
+    assertThatThrownBy(() -> pinNames(snapshot)).hasMessageContaining("still open");
+  }
+
+  @Test
+  void readsASnapshotOfClosedFilesWhateverHappensToThemLater() throws IOException {
+    StoragePath appended = writeFile("appended", "x");
+    StoragePath deleted = writeFile("deleted", "x".repeat(1 << 20));
+    writeFile("unchanged", "x".repeat(1 << 20));
+    try (var client = new DFSClient(URI.create(hdfs.getRoot().toString()), new Configuration())) {
+      client.allowSnapshot(root.path());
+      client.createSnapshot(root.path(), "nightly");
+      client.setReplication(appended.path(), (short) 2);
+      try (OutputStream output =
+          client.append(appended.path(), 4096, EnumSet.of(CreateFlag.APPEND), null, null)) {
+        output.write('y');
+      }
+    }
+    storage.deleteRecursively(deleted);
+
+    assertThat(pinNames(root.resolve(".snapshot/nightly"))).hasSize(3);
+  }
+
+  @Test
+  void pathBelowAFileIsAbsentForAnOrdinaryUser() throws IOException {
+    StoragePath expected = writeFile("a/raw/events.tsv", "x");
+    writeFile("b/raw", "x");
+    try (Storage client = HdfsUser.ofTokens("ana", Map.of(), new byte[0]).connect(root)) {
+      List<StoragePath> inputs = List.of(root.resolve("*/raw/events.tsv"));
+      assertThat(InputManifest.pinInputs(client, inputs).files())
+          .extracting(InputFile::path)
+          .containsExactly(expected);
+
+      storage.setMode(root.resolve("b"), 0700);
+      assertThatThrownBy(() -> InputManifest.pinInputs(client, inputs))
+          .hasMessageContaining("Permission denied");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"blk_lists", "cannot authenticate", "Specified block size"})
+  void nameOfAPathDoesNotClassifyAFailure(String name) throws IOException {
+    StoragePath parent = writeFile(name + "/file", "").getParent();
+    StoragePath child = parent.resolve("child");
+    assertThatThrownBy(() -> storage.listDirectory(child))
+        .isInstanceOf(PathNotFoundException.class);
+    try (Storage client = HdfsUser.ofTokens("ana", Map.of(), new byte[0]).connect(root)) {
+      assertThatThrownBy(() -> client.createDirectory(child))
+          .isExactlyInstanceOf(StorageException.class);
+    }
+    try (var client = new DFSClient(URI.create(hdfs.getRoot().toString()), new Configuration())) {
+      client.getNamenode().setQuota(parent.path(), 2, Long.MAX_VALUE, null);
+    }
+    assertThatThrownBy(() -> storage.createDirectory(child))
+        .isInstanceOf(StorageUnavailableException.class);
   }
 
   @Override

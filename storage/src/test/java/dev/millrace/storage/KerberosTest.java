@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.storage.routing.RoutingStorage;
+import dev.millrace.storage.routing.UserStorages;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -53,11 +54,12 @@ class KerberosTest {
       List<String> jvmOptions = List.of("-Djava.security.krb5.conf=" + kdc.getKrb5conf());
       try (HdfsProcesses hdfs = new HdfsProcesses(directory, jvmOptions, settings)) {
         hdfs.startDaemons("namenode", "datanode0");
-        assertThat(runClient(hdfs, jvmOptions, Map.of()))
+        assertThat(runClient(Client.class, hdfs, jvmOptions, Map.of()))
             .contains("cannot authenticate")
             .doesNotContain("read: ");
         assertThat(
                 runClient(
+                    Client.class,
                     hdfs,
                     jvmOptions,
                     Map.of(
@@ -72,12 +74,70 @@ class KerberosTest {
     }
   }
 
+  @Test
+  void isolationRefusesANameNodeWithoutKerberosAlthoughTheSiteAllowsIt() throws Exception {
+    MiniKdc kdc = new MiniKdc(MiniKdc.createConf(), directory.toFile());
+    kdc.start();
+    Map<String, String> proxySettings =
+        Map.of("hadoop.proxyuser.millrace.hosts", "*", "hadoop.proxyuser.millrace.users", "ana");
+    List<String> jvmOptions = List.of("-Djava.security.krb5.conf=" + kdc.getKrb5conf());
+    try (var hdfs = new HdfsProcesses(directory, jvmOptions, proxySettings)) {
+      Path keytab = directory.resolve("millrace.keytab");
+      kdc.createPrincipal(keytab.toFile(), "millrace/localhost");
+      HdfsProcesses.writeSiteFile(
+          directory,
+          Map.of(
+              "hadoop.security.authentication",
+              "kerberos",
+              "ipc.client.fallback-to-simple-auth-allowed",
+              "true"));
+      hdfs.startDaemons("namenode");
+
+      assertThat(
+              runClient(
+                  IsolatingClient.class,
+                  hdfs,
+                  jvmOptions,
+                  Map.of(
+                      "MILLRACE_KERBEROS_PRINCIPAL",
+                      PRINCIPAL,
+                      "MILLRACE_KERBEROS_KEYTAB",
+                      keytab.toString())))
+          .contains("requiresKerberos=false: accepted")
+          .containsPattern("requiresKerberos=true: .*\\.StorageException: .*does not use Kerberos");
+    } finally {
+      kdc.stop();
+    }
+  }
+
+  static final class IsolatingClient {
+    private IsolatingClient() {}
+
+    public static void main(String[] arguments) throws Exception {
+      StoragePath root = StoragePath.parse(arguments[0]);
+      try (Storage ownStorage = new RoutingStorage()) {
+        ownStorage.getStatus(root); // As in a coordinator, this creates Hadoop's shared RPC client.
+        for (boolean requiresKerberos : new boolean[] {false, true}) {
+          try (var users = new UserStorages(1_000, requiresKerberos)) {
+            users.requireAuthentication("ana", root);
+            System.out.println("requiresKerberos=" + requiresKerberos + ": accepted");
+          } catch (StorageException e) {
+            System.out.println("requiresKerberos=" + requiresKerberos + ": " + e);
+          }
+        }
+      }
+    }
+  }
+
   private String runClient(
-      HdfsProcesses hdfs, List<String> jvmOptions, Map<String, String> environment)
+      Class<?> mainClass,
+      HdfsProcesses hdfs,
+      List<String> jvmOptions,
+      Map<String, String> environment)
       throws Exception {
     List<String> command =
         HdfsProcesses.createJavaCommand(System.getProperty("java.class.path"), jvmOptions);
-    command.addAll(List.of(Client.class.getName(), hdfs.getRoot().toString()));
+    command.addAll(List.of(mainClass.getName(), hdfs.getRoot().toString()));
     Path log = directory.resolve("client.log");
     ProcessBuilder builder =
         new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());

@@ -84,6 +84,80 @@ class TableFormatsTest {
     assertThat(listFiles("data")).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "Delta Lake, table/_delta_log/0.json, table/dt=1/20270107_010000_00001_abcde_0b6f1c52",
+    "Delta Lake, env=prod/_delta_log/0.json, env=prod/dt=1/a.parquet",
+    "Spark Structured Streaming, env=prod/_spark_metadata/0, env=prod/dt=1/a.json",
+    "Hudi, table/.hoodie/hoodie.properties, table/2027/01/a.PARQUET",
+    "Iceberg, table/metadata/v2.metadata.json, table/dt=1/a.parquet",
+    "Iceberg, table/metadata/00001-0b6f1c52-3c1e-4f0a-9d55-6a1f1f0f8a01.gz.metadata.json, table/000000_0",
+    "Hive ACID, note, table/delta_10000001_10000001_0000/a.csv",
+    "Hive ACID, note, table/base_1000000/a.csv",
+    "Hive ACID, note, table/base_20270107/bucket_00000",
+    "Hive ACID, note, table/base_20270107_v0000042/a.csv",
+    "Hive ACID, note, table/base_0000002/HIVE_UNION_SUBDIR_1/000000_0"
+  })
+  void refusesADataFileUnderAnyNameAndDepth(String format, String markerFile, String dataFile)
+      throws IOException {
+    createFile(markerFile);
+    createFile(dataFile);
+
+    for (Path input = Path.of(dataFile); input != null; input = input.getParent()) {
+      String name = input.toString();
+      assertThatThrownBy(() -> listFiles(name)).hasMessageContaining("is a table of " + format);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "note, base_20270107/a.csv",
+    "note, base_07012027/a.csv",
+    "note, delta_20270106_20270107/a.parquet",
+    "note, delta_1799280000_1799366400/a.parquet",
+    "metadata/campaigns.metadata.json, logs/a.parquet",
+    "_delta_log/0.json, raw/a.csv.gz",
+    "_delta_log/0.json, _delta_log/0.crc",
+    "_delta_log/0.json, .staging/records/part-00000"
+  })
+  void readsAFileThatOnlyResemblesATablesFile(String otherFile, String dataFile)
+      throws IOException {
+    createFile(otherFile);
+    createFile(dataFile);
+
+    assertThat(listFiles(dataFile)).hasSize(1);
+  }
+
+  @Test
+  void refusesFilesThatAnEmptyHiveBaseSupersedes() throws IOException {
+    createFile("table/000000_0");
+    Files.createDirectory(directory.resolve("table/base_10000001"));
+
+    assertThatThrownBy(() -> listFiles("table")).hasMessageContaining("Hive ACID");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"table", "table/*/*.csv", "table/dt=1/part-00000-tid-11-a-c000.csv"})
+  void readsADatabricksFileOnlyWhileItIsCommitted(String input) throws IOException {
+    String name = "part-00000-tid-11-a-c000.csv";
+    createFile("table/dt=1/" + name);
+    createFile("table/dt=1/_started_11");
+    assertThatThrownBy(() -> listFiles(input)).hasMessageContainingAll(name, "not committed");
+
+    Path marker = Files.createFile(directory.resolve("table/dt=1/_committed_11"));
+    assertThatThrownBy(() -> listFiles(input)).hasMessageContainingAll(name, "not committed");
+
+    Files.writeString(marker, "{\"added\":[\"part-00000-tid-11-b-c000.csv\"],\"removed\":[]}");
+    assertThatThrownBy(() -> listFiles(input)).hasMessageContainingAll(name, "not committed");
+
+    Files.writeString(marker, "{\"added\":[\"" + name + "\"],\"removed\":[\"deleted.csv\"]}");
+    assertThat(listFiles(input)).hasSize(1);
+
+    Files.writeString(
+        marker.resolveSibling("_committed_12"), "{\"added\":[],\"removed\":[\"" + name + "\"]}");
+    assertThatThrownBy(() -> listFiles(input)).hasMessageContainingAll(name, "has removed");
+  }
+
   private List<InputFile> listFiles(String input) throws IOException {
     try (var storage = new RoutingStorage()) {
       return InputManifest.pinInputs(storage, List.of(StoragePath.of(directory).resolve(input)))

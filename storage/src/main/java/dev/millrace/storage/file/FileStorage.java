@@ -12,6 +12,7 @@ import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUnavailableException;
 import dev.millrace.storage.StorageUsage;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,7 +25,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,6 +36,8 @@ import java.util.concurrent.TimeUnit;
 public final class FileStorage implements Storage {
   /** Bounds the direct buffer through which the JDK copies each read and write. */
   static final int MAX_TRANSFER_BYTES = 256 << 10;
+
+  private static final int MAX_LISTING_ROUND_COUNT = 100;
 
   private static final String ATTRIBUTES =
       "unix:ino,size,lastModifiedTime,isDirectory,isRegularFile,uid,gid,mode";
@@ -81,22 +84,34 @@ public final class FileStorage implements Storage {
     }
   }
 
+  /** An entry that vanishes may have been renamed, so the names are then read again. */
   @Override
   public List<FileStatus> listDirectory(StoragePath directory) throws StorageException {
-    List<FileStatus> entries = new ArrayList<>();
+    Map<Path, FileStatus> statusesByEntry = new HashMap<>();
     try {
-      for (Path entry : LocalTrees.listEntries(toLocalPath(directory))) {
-        StoragePath path = StoragePath.of(entry);
-        // An undecodable name would otherwise look like a file that was deleted meanwhile.
-        if (!toLocalPath(path).equals(entry)) {
-          throw new StorageException("File name is not valid UTF-8: " + path);
+      for (int round = 0; round < MAX_LISTING_ROUND_COUNT; round++) {
+        List<Path> entries = LocalTrees.listEntries(toLocalPath(directory));
+        for (Path entry : entries) {
+          if (!statusesByEntry.containsKey(entry)) {
+            StoragePath path = StoragePath.of(entry);
+            // An undecodable name would otherwise look like a file that was deleted meanwhile.
+            if (!toLocalPath(path).equals(entry)) {
+              throw new StorageException("File name is not valid UTF-8: " + path);
+            }
+            findStatus(path).ifPresent(status -> statusesByEntry.put(entry, status));
+          }
         }
-        findStatus(path).ifPresent(entries::add);
+        if (statusesByEntry.keySet().containsAll(entries)) {
+          return entries.stream().map(statusesByEntry::get).toList();
+        }
       }
     } catch (IOException e) {
       throw translateException(directory, e);
     }
-    return entries;
+    throw new StorageUnavailableException(
+        "Entries of %s were renamed or deleted during each of %d listings"
+            .formatted(directory, MAX_LISTING_ROUND_COUNT),
+        null);
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.crypto.CryptoProtocolVersion;
 import org.apache.hadoop.crypto.key.KeyProvider;
@@ -38,6 +39,7 @@ import org.apache.hadoop.hdfs.protocol.DatanodeID;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfoWithStorage;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
@@ -50,6 +52,7 @@ import org.apache.hadoop.ipc.RPC;
 import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.ipc.RpcNoSuchMethodException;
 import org.apache.hadoop.net.NetUtils;
+import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.apache.hadoop.security.token.Token;
 import org.apache.hadoop.util.DataChecksum;
@@ -86,7 +89,36 @@ final class HdfsClient implements AutoCloseable {
   }
 
   Optional<HdfsFileStatus> findStatus(String path) throws IOException {
-    return Optional.ofNullable(client.getFileInfo(path));
+    try {
+      return Optional.ofNullable(client.getFileInfo(path));
+    } catch (IOException e) {
+      if (HdfsErrors.isImpossiblePath(e)) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  /** Returns the path that leads to {@code file} within its own name service, whatever its name. */
+  static String formatInodePath(HdfsFileStatus file) {
+    return "/.reserved/.inodes/" + file.getFileId();
+  }
+
+  /**
+   * Returns whether a DataNode is dead, in maintenance or has yet to report its blocks. Only a
+   * superuser may ask, so the result is true for any other user.
+   */
+  boolean mayHaveUnlistedReplicas() throws IOException {
+    try {
+      return client.datanodeReport(DatanodeReportType.DEAD).length > 0
+          || Stream.of(client.datanodeReport(DatanodeReportType.LIVE))
+              .anyMatch(node -> node.isInMaintenance() || node.getNumBlocks() == 0);
+    } catch (RemoteException e) {
+      if (e.unwrapRemoteException() instanceof AccessControlException) {
+        return true;
+      }
+      throw e;
+    }
   }
 
   /** Returns a status with all blocks. It is also empty before HDFS 3.1, which added the call. */

@@ -32,6 +32,10 @@ final class HdfsErrors {
       Pattern.compile(
           "FSLimitException|SnapshotException|InvalidPathException|UnsupportedOperationException");
 
+  /** A Router has no name service for the path. */
+  private static final Pattern UNMOUNTED_REMOTE_CLASS =
+      Pattern.compile("NoLocationException|RouterResolveException");
+
   /** A call of the Hadoop client. */
   @FunctionalInterface
   interface HadoopCall<T> {
@@ -72,21 +76,32 @@ final class HdfsErrors {
         });
   }
 
+  /** Returns whether a look-up failed because its path is below a file, or outside all mounts. */
+  static boolean isImpossiblePath(IOException failure) {
+    return failure instanceof RemoteException remote
+        ? UNMOUNTED_REMOTE_CLASS.matcher(remote.getClassName()).find()
+        : failure instanceof AccessControlException
+            && getFirstLine(failure).endsWith(" (is not a directory)");
+  }
+
   static StorageException translateException(StoragePath path, Exception thrown) {
     Exception cause =
         thrown instanceof RemoteException remote ? remote.unwrapRemoteException() : thrown;
-    // The message of a remote exception continues with the server's stack trace.
-    String reason =
-        Objects.requireNonNullElse(cause.getMessage(), cause.toString())
-            .lines()
-            .findFirst()
-            .orElse("");
-    String message = "Cannot access " + path + ": " + reason;
+    String message = "Cannot access " + path + ": " + getFirstLine(cause);
+    String reason = removePaths(getFirstLine(cause), path);
     return switch (cause) {
       case StorageException translated -> translated;
-      // A local block file that was moved or deleted is not the HDFS file itself.
-      case FileNotFoundException _ when !reason.contains("/blk_") ->
-          new PathNotFoundException(path);
+      case FileNotFoundException _ -> new PathNotFoundException(path);
+      case IOException failure when isImpossiblePath(failure) ->
+          new StorageException(message, cause);
+      case IOException _ when reason.contains("Server asks us to fall back to SIMPLE auth") ->
+          new StorageException(
+              "Cannot access "
+                  + path
+                  + ": HDFS does not use Kerberos, so any job could claim another user's name. To accept"
+                  + " that, set ipc.client.fallback-to-simple-auth-allowed=true, and restart coordinators"
+                  + " that isolate users with security.shared-identity=true",
+              cause);
       case FileAlreadyExistsException _ -> new PathExistsException(path);
       // Renaming a directory onto a file fails with a plain IOException.
       case IOException _ when reason.endsWith("must both be directories") ->
@@ -109,5 +124,20 @@ final class HdfsErrors {
           new StorageException(message, cause);
       default -> new StorageUnavailableException(message, cause);
     };
+  }
+
+  /** Removes {@code path} and its ancestors, so that their names cannot classify a failure. */
+  static String removePaths(String message, StoragePath path) {
+    return path.isRoot()
+        ? message
+        : removePaths(message.replace(path.path(), ""), path.getParent());
+  }
+
+  /** The message of a remote exception continues with the server's stack trace. */
+  private static String getFirstLine(Exception failure) {
+    return Objects.requireNonNullElse(failure.getMessage(), failure.toString())
+        .lines()
+        .findFirst()
+        .orElse("");
   }
 }

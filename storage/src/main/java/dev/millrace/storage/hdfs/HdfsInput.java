@@ -7,6 +7,7 @@ import dev.millrace.storage.BulkInputStream;
 import dev.millrace.storage.FileRange;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.replica.MissingReplicaException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.InvocationHandler;
@@ -14,7 +15,9 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.fs.FileEncryptionInfo;
@@ -24,6 +27,7 @@ import org.apache.hadoop.hdfs.DFSInputStream;
 import org.apache.hadoop.hdfs.ReplicaCheckingStreams.ReplicaOpener;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.ErasureCodingPolicy;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 import org.jspecify.annotations.Nullable;
@@ -65,8 +69,22 @@ final class HdfsInput extends BulkInputStream {
       return callHadoop(path, () -> readStream(bytes, offset, length));
     } catch (StorageException e) {
       ChecksumException corruption = fatalCorruption;
-      if (corruption == null && !isGroupMarkedCorrupt()) {
+      if (corruption == null && erasureCoding == null) {
         throw e;
+      }
+      // In this order, one of the two calls sees a DataNode that returns between them.
+      boolean mayLackLocations = callHadoop(path, client::mayHaveUnlistedReplicas);
+      LocatedBlock block = callHadoop(path, this::locateCurrentBlock).orElse(null);
+      // The NameNode omits a group's corrupt blocks from its locations until too few others remain.
+      if (block == null || (corruption == null && !block.isCorrupt())) {
+        throw e;
+      }
+      if ((erasureCoding == null || corruption == null)
+          && callHadoop(path, () -> mayHaveUntriedReplica(block, mayLackLocations))) {
+        throw new MissingReplicaException(
+            "Cannot read %s: a replica of the block at offset %d is corrupt, and others that may be intact are unreachable"
+                .formatted(path, block.getStartOffset()),
+            e);
       }
       throw new StorageException(
           "Cannot read %s: too few replicas of a block can be verified (%s)"
@@ -84,14 +102,34 @@ final class HdfsInput extends BulkInputStream {
     runHadoop(path, stream::close);
   }
 
-  /** The NameNode omits a group's corrupt blocks from its locations until too few others remain. */
-  private boolean isGroupMarkedCorrupt() throws StorageException {
-    return erasureCoding != null
-        && callHadoop(
-                path, () -> client.locateBlocks(path.path(), new FileRange(stream.getPos(), 1)))
-            .getLocatedBlocks()
-            .stream()
-            .anyMatch(LocatedBlock::isCorrupt);
+  private Optional<LocatedBlock> locateCurrentBlock() throws IOException {
+    return client
+        .locateBlocks(path.path(), new FileRange(stream.getPos(), 1))
+        .getLocatedBlocks()
+        .stream()
+        .findFirst();
+  }
+
+  /** The NameNode lists no replica of a dead DataNode, and one may have returned since the read. */
+  private boolean mayHaveUntriedReplica(LocatedBlock block, boolean mayLackLocations)
+      throws IOException {
+    if (erasureCoding == null && !block.isCorrupt() && !areAllLocationsCorrupt(block)) {
+      return true;
+    }
+    long expectedCount =
+        erasureCoding == null
+            ? client.findStatus(path.path()).map(HdfsFileStatus::getReplication).orElse((short) 0)
+            : erasureCoding.getNumParityUnits()
+                + Math.min(
+                    erasureCoding.getNumDataUnits(),
+                    Math.ceilDiv(block.getBlockSize(), erasureCoding.getCellSize()));
+    return block.getLocations().length < expectedCount && mayLackLocations;
+  }
+
+  private synchronized boolean areAllLocationsCorrupt(LocatedBlock block) {
+    return corruptNodesByBlockOffset
+        .getOrDefault(block.getStartOffset(), Set.of())
+        .containsAll(List.of(block.getLocations()));
   }
 
   private int readStream(byte[] bytes, int offset, int length) throws IOException {

@@ -66,19 +66,11 @@ final class HdfsInputFiles implements AutoCloseable {
 
   /** Reads the end of one block of an open file from {@code nodes}, without decrypting it. */
   InputStream openStoredRange(
-      StoragePath path, FileRange range, List<DatanodeInfoWithStorage> nodes)
-      throws StorageException {
-    List<Replica> replicas =
-        callHadoop(
-            path,
-            () -> {
-              // This call issues a token for reading. The last block has no length yet.
-              LocatedBlocks blocks = client.locateBlocks(path.path(), range);
-              LocatedBlock last = blocks.getLastLocatedBlock();
-              LocatedBlock block = last.getStartOffset() <= range.offset() ? last : blocks.get(0);
-              block.getBlock().setNumBytes(range.getEnd() - block.getStartOffset());
-              return dataNodes.listReplicas(block, nodes, range.getEnd(), List.of());
-            });
+      StoragePath path, LocatedBlock block, FileRange range, List<DatanodeInfoWithStorage> nodes)
+      throws IOException {
+    // The last block has no length yet.
+    block.getBlock().setNumBytes(range.getEnd() - block.getStartOffset());
+    List<Replica> replicas = dataNodes.listReplicas(block, nodes, range.getEnd(), List.of());
     return reader.openExtents(path, List.of(new Extent(range, replicas)), new TransferMeter());
   }
 

@@ -8,21 +8,25 @@ import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.replica.NewFile;
 import dev.millrace.storage.replica.ReplicaTarget;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfoWithStorage;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 import org.apache.hadoop.hdfs.server.namenode.NotReplicatedYetException;
 import org.apache.hadoop.ipc.RemoteException;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +51,8 @@ final class HdfsNewFile implements NewFile {
   private final HdfsFileStatus status;
   private final Supplier<List<String>> favoredHosts;
   private final Thread leaseRenewer;
+  private final List<ExtendedBlock> allocatedBlocks =
+      Collections.synchronizedList(new ArrayList<>());
   private @Nullable ExtendedBlock lastBlock;
 
   /**
@@ -90,14 +96,15 @@ final class HdfsNewFile implements NewFile {
     LocatedBlock block = pollNameNode(() -> tryAddBlock(avoidedServers));
     block.getBlock().setNumBytes(getBlockBytes());
     lastBlock = new ExtendedBlock(block.getBlock());
+    allocatedBlocks.add(block.getBlock());
     return new AllocatedBlock(block);
   }
 
   @Override
   public InputStream openStoredRange(FileRange range, Set<String> servers) throws StorageException {
-    // A stalled replica may continue after the file has been renamed.
-    StoragePath inode = path.withPath("/.reserved/.inodes/" + status.getFileId());
-    return inputFiles.openStoredRange(inode, range, listNodes(servers));
+    return callHadoop(
+        path,
+        () -> inputFiles.openStoredRange(path, locateBlock(range), range, listNodes(servers)));
   }
 
   @Override
@@ -115,6 +122,32 @@ final class HdfsNewFile implements NewFile {
   @Override
   public void close() {
     leaseRenewer.interrupt();
+  }
+
+  /**
+   * Returns the block that holds {@code range}, with a token for reading. A stalled replica may
+   * continue after the file has been renamed, and only its inode finds it then. A Router looks that
+   * inode up in its default name service, where it may be another file.
+   */
+  private LocatedBlock locateBlock(FileRange range) throws IOException {
+    ExtendedBlock expected = allocatedBlocks.get(Math.toIntExact(range.offset() / getBlockBytes()));
+    for (String candidate : List.of(path.path(), HdfsClient.formatInodePath(status))) {
+      try {
+        LocatedBlocks blocks = client.locateBlocks(candidate, range);
+        Optional<LocatedBlock> found =
+            Stream.concat(
+                    Stream.ofNullable(blocks.getLastLocatedBlock()),
+                    blocks.getLocatedBlocks().stream())
+                .filter(block -> block.getBlock().equals(expected)) // Compares the block pools too.
+                .findFirst();
+        if (found.isPresent()) {
+          return found.get();
+        }
+      } catch (FileNotFoundException _) {
+        // The file was renamed or deleted.
+      }
+    }
+    throw new IOException("neither its path nor its inode leads to the block " + expected);
   }
 
   private Optional<LocatedBlock> tryAddBlock(Set<String> avoidedServers) throws IOException {

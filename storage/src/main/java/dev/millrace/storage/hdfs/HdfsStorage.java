@@ -317,6 +317,7 @@ public final class HdfsStorage implements Storage {
   }
 
   private List<LocatedStatus> readLocatedListing(StoragePath path) throws IOException {
+    var snapshotFiles = new SnapshotFiles(fileSystem, path);
     List<LocatedStatus> entries = new ArrayList<>();
     for (RemoteIterator<LocatedFileStatus> iterator =
             fileSystem.listLocatedStatus(toHadoopPath(path));
@@ -329,7 +330,8 @@ public final class HdfsStorage implements Storage {
               blocks == null
                   ? List.of()
                   : blocks.getLocatedBlocks().stream().map(HdfsStorage::convertBlock).toList(),
-              blocks != null && blocks.isUnderConstruction()));
+              (blocks != null && blocks.isUnderConstruction())
+                  || snapshotFiles.mayBeUnfinished(entry)));
     }
     return entries;
   }

@@ -22,9 +22,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A job's submitter, with one client for each name service. Thread-safe. */
 public final class HdfsUser {
-  /** Returns the user's Hadoop identity, after this process has logged in. */
+  /**
+   * Returns the user's Hadoop identity, after this process has logged in, and adapts {@code
+   * configuration} to it.
+   */
   private interface Login {
-    UserGroupInformation createIdentity() throws IOException;
+    UserGroupInformation createIdentity(Configuration configuration) throws IOException;
   }
 
   private record Client(Storage storage, DelegationTokens tokens) {}
@@ -47,8 +50,11 @@ public final class HdfsUser {
       String name, Map<String, String> environment, boolean requiresKerberos) {
     return new HdfsUser(
         environment,
-        () -> {
+        configuration -> {
           if (UserGroupInformation.isSecurityEnabled()) {
+            if (requiresKerberos) {
+              KerberosSocketFactory.requireKerberos(configuration);
+            }
             return UserGroupInformation.createProxyUser(name, UserGroupInformation.getLoginUser());
           }
           if (requiresKerberos) {
@@ -64,7 +70,7 @@ public final class HdfsUser {
   public static HdfsUser ofTokens(String name, Map<String, String> environment, byte[] tokens) {
     return new HdfsUser(
         environment,
-        () -> {
+        _ -> {
           UserGroupInformation identity = UserGroupInformation.createRemoteUser(name);
           if (tokens.length > 0) {
             Credentials credentials = new Credentials();
@@ -111,7 +117,7 @@ public final class HdfsUser {
     Configuration site = HadoopConfigurations.loadSiteConfiguration(environment);
     Configuration configuration = HadoopConfigurations.createUserConfiguration(site);
     HadoopConfigurations.logIn(configuration, environment);
-    UserGroupInformation identity = login.createIdentity();
+    UserGroupInformation identity = login.createIdentity(configuration);
     HdfsStorage storage = callAs(identity, () -> HdfsStorage.connect(path, site, configuration));
     // The client keeps the identity that created it, but creates a KMS client in a later call.
     Impersonation impersonation = call -> HdfsUser.<@Nullable Object>callAs(identity, call::call);

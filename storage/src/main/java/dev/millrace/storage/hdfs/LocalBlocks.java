@@ -21,7 +21,9 @@ final class LocalBlocks {
   private static final Logger LOG = LoggerFactory.getLogger(LocalBlocks.class);
   private static final int MAX_CACHED_PATH_COUNT = 1_000;
 
-  private record ReplicaKey(String server, long blockId, long generationStamp) {}
+  /** Each name service behind a Router has a block pool, which numbers its blocks by itself. */
+  private record ReplicaKey(
+      String server, String blockPoolId, long blockId, long generationStamp) {}
 
   private final HdfsClient client;
   private final Map<ReplicaKey, BlockLocalPathInfo> pathsByReplica = new ConcurrentHashMap<>();
@@ -46,6 +48,7 @@ final class LocalBlocks {
     var key =
         new ReplicaKey(
             node.getXferAddr(),
+            block.getBlock().getBlockPoolId(),
             block.getBlock().getBlockId(),
             block.getBlock().getGenerationStamp());
     try {

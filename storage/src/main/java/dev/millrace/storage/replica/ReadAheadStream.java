@@ -287,7 +287,8 @@ final class ReadAheadStream extends BulkInputStream {
         request.unit.latestFailure = failure;
         if (failure instanceof CorruptReplicaException corruption) {
           request.unit.corruptions.add(corruption);
-        } else if (request.replica.tier() != Replica.Tier.FALLBACK) {
+        } else if (request.replica.tier() != Replica.Tier.FALLBACK
+            || failure instanceof MissingReplicaException) {
           request.unit.hasUnavailableReplica = true;
         }
         notifyAll();

@@ -30,7 +30,8 @@ public final class UserStorages implements AutoCloseable {
 
   /** Fails if Kerberos is required, and the name service of {@code path} does not use it. */
   public void requireAuthentication(String user, StoragePath path) throws StorageException {
-    getUser(user).hdfs().connect(path);
+    // Only a call reveals how the server authenticates.
+    getUser(user).storage().exists(path.withPath("/"));
   }
 
   /**

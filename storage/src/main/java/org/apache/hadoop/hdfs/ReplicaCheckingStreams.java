@@ -36,8 +36,15 @@ public final class ReplicaCheckingStreams {
   public static DFSInputStream openStream(
       DFSClient client, String path, LocatedBlocks blocks, ReplicaCheck check) throws IOException {
     ErasureCodingPolicy policy = blocks.getErasureCodingPolicy();
+    // Hadoop's legacy local reader returns stale bytes, or spins, at the end of a truncated file.
+    boolean forbidsLocalReads = client.getClientContext().getUseLegacyBlockReaderLocal();
     if (policy == null) {
       return new DFSInputStream(client, path, /* verifyChecksum= */ true, blocks) {
+        @Override
+        boolean shortCircuitForbidden() {
+          return forbidsLocalReads || super.shortCircuitForbidden();
+        }
+
         @Override
         protected BlockReader getBlockReader(
             LocatedBlock block,
@@ -56,6 +63,11 @@ public final class ReplicaCheckingStreams {
       };
     }
     return new DFSStripedInputStream(client, path, /* verifyChecksum= */ true, policy, blocks) {
+      @Override
+      boolean shortCircuitForbidden() {
+        return forbidsLocalReads || super.shortCircuitForbidden();
+      }
+
       @Override
       protected BlockReader getBlockReader(
           LocatedBlock block,

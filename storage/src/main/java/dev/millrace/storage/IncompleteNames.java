@@ -1,0 +1,80 @@
+package dev.millrace.storage;
+
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Refuses the files and directories whose names show that their writer has yet to rename them. */
+final class IncompleteNames {
+  private static final String COPYING_SUFFIX = "._COPYING_";
+
+  /**
+   * The suffixes of Hadoop, Flume and download tools, and the staging directory of Beam's Python
+   * SDK.
+   */
+  private static final Pattern MARKER =
+      Pattern.compile(
+          "(?i)\\.(_COPYING_|te?mp(\\.(gz|zst|bz2|snappy|lz4|deflate))?|inprogress|crdownload|filepart"
+              + "|partial|part)$|\\.inprogress(?=\\.[-0-9a-f]+$)|^beam-temp-(?=.*-[0-9a-f]{32}$)");
+
+  private final Map<StoragePath, String> messagesByPath = new TreeMap<>();
+  private final Set<StoragePath> namedPaths = new HashSet<>();
+
+  /**
+   * Notes an input file, or a directory that holds one.
+   *
+   * @param namePattern the component of the input that matched the entry's name
+   */
+  void addEntry(Storage storage, FileStatus entry, String namePattern) throws StorageException {
+    StoragePath path = entry.path();
+    Matcher marker = MARKER.matcher(path.getName());
+    if (!marker.find() || (entry.isDirectory() && isPartitionValue(storage, path, marker))) {
+      return;
+    }
+    if (namePattern.contains(marker.group())) {
+      namedPaths.add(path);
+      return;
+    }
+    messagesByPath.put(
+        path,
+        ("Input %s %s is incomplete, as its %s %s shows. Wait until it is renamed, delete"
+                + " it, or select files with a glob. An input that spells %4$s out reads it.")
+            .formatted(
+                entry.isDirectory() ? "directory" : "file",
+                path,
+                marker.group().startsWith(".") ? "suffix" : "prefix",
+                marker.group()));
+  }
+
+  /** Notes a path whose whole name an input spells out. */
+  void addNamedPath(StoragePath path) {
+    if (MARKER.matcher(path.getName()).find()) {
+      namedPaths.add(path);
+    }
+  }
+
+  /** Fails for an incomplete entry whose marker no input has spelled out. */
+  void checkAllNamed() throws StorageException {
+    for (Map.Entry<StoragePath, String> entry : messagesByPath.entrySet()) {
+      if (!namedPaths.contains(entry.getKey())) {
+        throw new StorageException(entry.getValue());
+      }
+    }
+  }
+
+  /**
+   * A partition's text may end like a suffix, as in {@code metric=cpu.temp}. A date or a number
+   * does not, and a directory beside the partition without the suffix may be a copy of that.
+   */
+  private static boolean isPartitionValue(Storage storage, StoragePath directory, Matcher marker)
+      throws StorageException {
+    String stem = directory.getName().substring(0, marker.start());
+    return directory.isPartition()
+        && !marker.group().equals(COPYING_SUFFIX)
+        && stem.matches("[^=]+=[^-0-9].*")
+        && !storage.exists(directory.getParent().resolve(stem));
+  }
+}

@@ -1,0 +1,72 @@
+package dev.millrace.storage;
+
+import java.io.InterruptedIOException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Repeats the listing of an input until no rename can have hidden a file from it. A listing takes
+ * many calls, and misses a file that moves from a name that it has yet to read to one that it has.
+ */
+final class StableListing {
+  /**
+   * A directory in which files keep arriving is never unchanged. Its listing counts after this many
+   * of which each holds the files of the one before: a file is then missing only if it was renamed
+   * during every one of them, and each time escaped it.
+   */
+  private static final int GROWING_LISTING_COUNT = 4;
+
+  private static final int MAX_LISTING_COUNT = 10;
+  private static final long INITIAL_DELAY_MILLIS = 5;
+
+  private StableListing() {}
+
+  static InputManifest listInputs(
+      Storage storage, List<StoragePath> inputs, boolean allowEmpty, ListingScope scope)
+      throws StorageException {
+    List<InputFile> previousFiles = List.of();
+    StoragePath removedPath = null;
+    for (int count = 1; count <= MAX_LISTING_COUNT; count++) {
+      if (removedPath != null) {
+        waitForRenames(removedPath, INITIAL_DELAY_MILLIS << (count - 1));
+      }
+      var directories = new DirectoryVersions();
+      InputManifest manifest =
+          new InputLister(storage, allowEmpty, scope, directories).listInputs(inputs);
+      if (directories.areUnchanged(storage)) {
+        return manifest;
+      }
+      removedPath = findRemovedFile(previousFiles, manifest.files()).orElse(removedPath);
+      if (removedPath == null && count == GROWING_LISTING_COUNT) {
+        return manifest;
+      }
+      previousFiles = manifest.files();
+    }
+    throw new StorageException(
+        "The input changed during each of %d listings, and %s was renamed or deleted. Submit the job when its files have their final names"
+            .formatted(MAX_LISTING_COUNT, removedPath));
+  }
+
+  /** Both lists are sorted by path. */
+  private static Optional<StoragePath> findRemovedFile(
+      List<InputFile> earlier, List<InputFile> later) {
+    int matchCount = 0;
+    for (InputFile file : later) {
+      if (matchCount < earlier.size()
+          && earlier.get(matchCount).path().equals(file.path())
+          && earlier.get(matchCount).fileId().equals(file.fileId())) {
+        matchCount++;
+      }
+    }
+    return earlier.stream().skip(matchCount).map(InputFile::path).findFirst();
+  }
+
+  private static void waitForRenames(StoragePath path, long delayMillis) throws StorageException {
+    try {
+      Thread.sleep(delayMillis);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw StorageException.wrap(path, new InterruptedIOException("the listing was interrupted"));
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package dev.millrace.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
+
+import dev.millrace.storage.file.FileStorage;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class InputListerTest {
+  private Path directory;
+  private Storage storage = new FileStorage();
+
+  @BeforeEach
+  void resolveDirectory(@TempDir Path temporaryDirectory) throws IOException {
+    directory = temporaryDirectory.toRealPath();
+  }
+
+  @Test
+  void findsAFileThatMovesIntoADirectoryThatWasAlreadyListed() throws IOException {
+    createFiles("logs/archive/a", "logs/incoming/b");
+    Path source = directory.resolve("logs/incoming/b");
+    runAfterEachListing(
+        "archive",
+        () -> {
+          if (Files.exists(source)) {
+            Files.move(source, directory.resolve("logs/archive/b"));
+          }
+        });
+
+    assertThat(listNames("logs")).containsExactly("logs/archive/a", "logs/archive/b");
+  }
+
+  @Test
+  void acceptsADirectoryInWhichFilesKeepArriving() throws IOException {
+    createFiles("logs/first");
+    var fileCount = new AtomicInteger();
+    runAfterEachListing("logs", () -> createFiles("logs/" + fileCount.incrementAndGet()));
+
+    assertThat(listNames("logs")).contains("logs/first");
+  }
+
+  @Test
+  void refusesADirectoryInWhichFilesKeepBeingRenamed() throws IOException {
+    createFiles("logs/0");
+    var index = new AtomicInteger();
+    runAfterEachListing(
+        "logs",
+        () ->
+            Files.move(
+                directory.resolve("logs/" + index.get()),
+                directory.resolve("logs/" + index.incrementAndGet())));
+
+    assertThatThrownBy(() -> listNames("logs")).hasMessageContaining("was renamed or deleted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"data/table", "data/table/*/*", "data/**/*.csv"})
+  void prefersTheNameWithFewerLinksBelowALinkedRoot(String input) throws IOException {
+    createFiles("disk/table/dt=7/events.csv");
+    createLink("disk/table/current", "dt=7");
+    createLink("disk/table/dt=7/alias.csv", "events.csv");
+    createLink("data", "disk");
+
+    assertThat(listNames(input)).containsExactly("data/table/dt=7/events.csv");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"table", "table/*/*"})
+  void prefersAPartitionAmongLinksToOneDirectory(String input) throws IOException {
+    createFiles("disk/events.csv");
+    createLink("table/dt=7", "../disk");
+    createLink("table/current", "dt=7");
+
+    assertThat(listNames(input)).containsExactly("table/dt=7/events.csv");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "logs/day-*/*.tsv",
+        "logs/**/*.tsv",
+        "logs/{day-1,day-2}/*.tsv",
+        "*/{day-1,day-2}/a.tsv"
+      })
+  void refusesADanglingLinkInAnyComponentOfAGlob(String input) throws IOException {
+    createFiles("logs/day-1/a.tsv");
+    createLink("logs/day-2", "../unmounted/day-2");
+
+    assertThatThrownBy(() -> listNames(input)).hasMessageContainingAll("dangling", "logs/day-2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"logs/*/*.tsv", "logs/**/*.tsv"})
+  void ignoresEntriesThatCannotHoldAMatch(String input) throws IOException {
+    createFiles("logs/day-1/a.tsv");
+    createLink("logs/.lock", "missing");
+    try (var socket = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+      socket.bind(UnixDomainSocketAddress.of(directory.resolve("logs/socket")));
+    }
+
+    assertThat(listNames(input)).containsExactly("logs/day-1/a.tsv");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "07.tmp",
+        "08.inprogress",
+        "dt=2027-01-07.tmp",
+        "country=US.tmp",
+        "beam-temp-events-0a1b2c3d4e5f11eeb9620242ac120002"
+      })
+  void refusesAStagingDirectoryUnlessAnInputNamesIt(String name) throws IOException {
+    createFiles("x.tmp/country=US/a.json", "x.tmp/" + name + "/a.json");
+
+    for (String input : List.of("x.tmp", "x.tmp/*", "x.tmp/*/a.json", "x.tmp/**/*.json")) {
+      assertThatThrownBy(() -> listNames(input)).hasMessageContaining(name + " is incomplete");
+    }
+    assertThat(listNames("x.tmp/" + name + "/*")).hasSize(1);
+    assertThat(listNames("x.tmp", "x.tmp/" + name)).hasSize(2);
+  }
+
+  @Test
+  void acceptsAnEmptyStagingDirectoryAndAPartitionValueWithASuffix() throws IOException {
+    createFiles("table/metric=cpu.temp/a");
+    Files.createDirectory(directory.resolve("table/upload.tmp"));
+
+    assertThat(listNames("table")).containsExactly("table/metric=cpu.temp/a");
+  }
+
+  @Test
+  void listsADirectoryOnceForEachComponentOfAGlobWhateverItsLinks() throws IOException {
+    createFiles("logs/a.tsv");
+    for (int index = 0; index < 8; index++) {
+      createLink("logs/link-" + index, ".");
+    }
+    runAfterEachListing("link-1", () -> fail("link-0 is the same directory"));
+
+    assertThat(listNames("logs/" + "*/".repeat(9) + "*.tsv")).hasSize(1);
+  }
+
+  private void runAfterEachListing(String directoryName, Executable action) {
+    Storage target = storage;
+    storage =
+        (Storage)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Storage.class},
+                (_, method, arguments) -> {
+                  Object result = method.invoke(target, arguments);
+                  if (method.getName().equals("listLocated")
+                      && ((StoragePath) arguments[0]).getName().equals(directoryName)) {
+                    action.execute();
+                  }
+                  return result;
+                });
+  }
+
+  private List<String> listNames(String... inputs) throws IOException {
+    List<StoragePath> paths = Stream.of(inputs).map(StoragePath.of(directory)::resolve).toList();
+    return InputManifest.pinInputs(storage, paths).files().stream()
+        .map(file -> directory.relativize(Path.of(file.path().path())).toString())
+        .toList();
+  }
+
+  private void createFiles(String... names) throws IOException {
+    for (String name : names) {
+      Files.createDirectories(directory.resolve(name).getParent());
+      Files.writeString(directory.resolve(name), "x");
+    }
+  }
+
+  private void createLink(String name, String target) throws IOException {
+    Files.createDirectories(directory.resolve(name).getParent());
+    Files.createSymbolicLink(directory.resolve(name), Path.of(target));
+  }
+}

@@ -1,0 +1,126 @@
+package dev.millrace.storage.hdfs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.storage.FileRange;
+import dev.millrace.storage.HdfsProcesses;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.replica.NewFile;
+import dev.millrace.storage.replica.ReplicaChannel;
+import dev.millrace.storage.replica.ReplicaTarget;
+import dev.millrace.storage.routing.RoutingStorage;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Imitates a Router, behind which block IDs and inode numbers are unique only in a name service.
+ */
+@Timeout(180)
+class FederationTest {
+  private static final FileRange RANGE = new FileRange(0, 5);
+  private static final Configuration CONFIGURATION =
+      HadoopConfigurations.createClientConfiguration(new Configuration(false));
+
+  private static HdfsProcesses hdfs;
+  private static Storage storage;
+
+  @BeforeAll
+  @Timeout(180)
+  static void startHdfs(@TempDir Path directory) throws Exception {
+    hdfs = new HdfsProcesses(directory, List.of(), Map.of("dfs.replication", "1"));
+    storage = new RoutingStorage(Map.of());
+    hdfs.startDaemons("namenode", "datanode0");
+    HdfsProcesses.awaitWritable(storage, hdfs.getRoot());
+    storage.publishFile(hdfs.getRoot().resolve("other"), "other".getBytes(UTF_8));
+  }
+
+  @AfterAll
+  static void stopHdfs() {
+    storage.close();
+    hdfs.close();
+  }
+
+  @Test
+  void opensNoCachedBlockFileOfAnotherBlockPool() throws IOException {
+    try (var hadoop = new DFSClient(URI.create(hdfs.getRoot().toString()), CONFIGURATION);
+        var client = new HdfsClient(hadoop, CONFIGURATION)) {
+      var blocks = new LocalBlocks(client);
+      LocatedBlock block = client.locateFirstBlocks("/other").get(0);
+      try (InputStream input =
+          blocks.tryOpenRange(block, block.getLocations()[0], RANGE, true).orElseThrow()) {
+        assertThat(input).hasContent("other");
+      }
+      var foreignBlock =
+          new LocatedBlock(
+              new ExtendedBlock("BP-foreign", block.getBlock().getLocalBlock()),
+              block.getLocations());
+
+      assertThat(blocks.tryOpenRange(foreignBlock, block.getLocations()[0], RANGE, true)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesAReplicaOnlyFromItsOwnBlock(boolean isBehindRouter) throws IOException {
+    StoragePath path = hdfs.getRoot().resolve("new-" + isBehindRouter);
+    try (var hadoop =
+            new DFSClient(URI.create(hdfs.getRoot().toString()), CONFIGURATION) {
+              @Override
+              public LocatedBlocks getLocatedBlocks(String source, long offset, long length)
+                  throws IOException {
+                boolean isMisrouted = isBehindRouter && source.startsWith("/.reserved/");
+                return super.getLocatedBlocks(isMisrouted ? "/other" : source, offset, length);
+              }
+            };
+        var client = new HdfsClient(hadoop, CONFIGURATION);
+        var inputFiles = new HdfsInputFiles(storage, client);
+        NewFile file =
+            new HdfsNewFile(
+                client,
+                inputFiles,
+                new ConcurrentHashMap<>(),
+                path,
+                client.createFile(path.path(), (short) 1, 1 << 20),
+                List::of)) {
+      ReplicaTarget target = file.addBlock(Set.of()).listTargets().getFirst();
+      try (ReplicaChannel channel = target.connector().openChannel()) {
+        channel.sendChunk("right".getBytes(UTF_8), false);
+        channel.sendEnd();
+        channel.awaitSync();
+      }
+      Set<String> servers = Set.of(target.server());
+
+      assertThat(file.openStoredRange(RANGE, servers)).hasContent("right");
+
+      storage.moveFile(path, hdfs.getRoot().resolve("renamed-" + isBehindRouter));
+      storage.publishFile(path, "later".getBytes(UTF_8));
+      if (isBehindRouter) {
+        assertThatThrownBy(() -> file.openStoredRange(RANGE, servers))
+            .hasMessageContaining("leads to the block");
+      } else {
+        assertThat(file.openStoredRange(RANGE, servers)).hasContent("right");
+      }
+    }
+  }
+}
