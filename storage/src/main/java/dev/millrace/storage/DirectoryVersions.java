@@ -30,7 +30,12 @@ final class DirectoryVersions {
         && versionsByPath.putIfAbsent(status.path(), new Version(status)) == null) {
       Instant time = Instant.EPOCH.plusNanos(status.modificationTimeNanos());
       Duration age = Duration.between(time, Instant.now()).abs();
-      hasRecentChange |= age.compareTo(time.getNano() == 0 ? COARSE_CLOCK_TICK : CLOCK_TICK) < 0;
+      hasRecentChange |=
+          age.compareTo(
+                  status.modificationTimeNanos() % 1_000_000_000 == 0
+                      ? COARSE_CLOCK_TICK
+                      : CLOCK_TICK)
+              < 0;
     }
   }
 

@@ -1,0 +1,19 @@
+# A file that was renamed during the listing was left out
+
+Found by a model testing storage. Log rotation dropped one of 5,000 files, and the job committed.
+
+**Cause.** `FileStorage` took a name that vanished between `readdir` and `stat` for a deletion. More generally, no listing is
+atomic: `readdir` itself, HDFS's pages, and the walk from one directory to the next can each miss a file that moves.
+
+**Fix.** `FileStorage` reads the names again if one has vanished. `StableListing` compares every directory's modification time
+before and after the whole listing, and repeats the listing if one differs or is within a clock tick of the present. Once a file
+was seen to disappear, only a listing without any change counts, and the input is refused after ten.
+
+**Rejected.** Always requiring unchanged directories would refuse a directory that receives files all the time. It is accepted
+after four listings of which each holds the files of the one before, so a file is missed only if it is renamed during all four and
+escapes each.
+
+**Test.** `InputListerTest.findsAFileThatMovesIntoADirectoryThatWasAlreadyListed`, `acceptsADirectoryInWhichFilesKeepArriving` and
+`refusesADirectoryInWhichFilesKeepBeingRenamed`.
+
+**Cost.** One more status call for each directory, and four listings of an input in which files keep arriving. Not timed.
