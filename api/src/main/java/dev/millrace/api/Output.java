@@ -15,6 +15,11 @@ public interface Output {
     write((Object) value);
   }
 
+  /** Writes a float; without this overload 0.1f would be widened to 0.10000000149011612. */
+  default void write(float value) {
+    write((Object) value);
+  }
+
   /** Writes a character as text; without this overload it would be widened to a number. */
   default void write(char value) {
     write(String.valueOf(value));

@@ -34,6 +34,11 @@ final class JsonParser {
       throw createError("one object in each line, not an array,");
     }
     parseObject(0);
+    int objectEnd = position;
+    if (objectEnd < end && (acceptToken('{') || (acceptToken(',') && acceptToken('{')))) {
+      throw new ConcatenatedJsonException(position - 1 - start);
+    }
+    position = objectEnd;
     expectEnd();
     return new JsonObject(bytes, ranges, rangeCount);
   }

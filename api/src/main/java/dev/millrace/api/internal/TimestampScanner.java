@@ -2,9 +2,12 @@ package dev.millrace.api.internal;
 
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 
 /** Parses one timestamp in any spelling that has only one meaning. */
 final class TimestampScanner {
@@ -17,6 +20,8 @@ final class TimestampScanner {
   private static final List<String> WEEKDAYS =
       List.of("thursday friday saturday sunday monday tuesday wednesday".split(" "));
 
+  private static final List<byte[]> NO_BREAK_SPACES =
+      List.of(Utf8.encode("\u00a0"), Utf8.encode("\u202f"));
   private static final String EXAMPLE = "expected a form such as 2027-01-07T09:30:00Z";
   private static final int MAX_OFFSET_SECONDS = 18 * 3600;
 
@@ -38,18 +43,40 @@ final class TimestampScanner {
   }
 
   Instant scanInstant() {
+    if (hasSignedYear()) {
+      return parseIsoText(Instant::parse);
+    }
     scanText();
     long dayStart = (long) epochDay * Timestamps.SECONDS_PER_DAY;
     return Instant.ofEpochSecond(dayStart + secondOfDay - offsetSeconds, nanos);
   }
 
-  int scanEpochDay() {
+  long scanEpochDay() {
     typeName = "a date";
+    if (hasSignedYear()) {
+      return parseIsoText(LocalDate::parse).toEpochDay();
+    }
     scanText();
     if (secondOfDay != 0 || nanos != 0 || offsetSeconds != 0) {
       throw createError("it has a time of day or an offset, which a date would lose");
     }
     return epochDay;
+  }
+
+  /** ISO 8601 has a sign before a year outside 0000 to 9999, and so has a job's output. */
+  private boolean hasSignedYear() {
+    skipAny(" ");
+    int digitsStart = Numbers.skipSign(bytes, position, end);
+    return digitsStart > position && Bytes.containsByte(bytes, digitsStart, end, (byte) '-');
+  }
+
+  private <T> T parseIsoText(Function<String, T> parser) {
+    try {
+      return parser.apply(
+          new String(bytes, position, end - position, StandardCharsets.US_ASCII).trim());
+    } catch (DateTimeParseException exception) {
+      throw createError(EXAMPLE);
+    }
   }
 
   private void scanText() {
@@ -275,10 +302,26 @@ final class TimestampScanner {
   /** Consumes a run of {@code characters}, and returns whether there was one. */
   private boolean skipAny(String characters) {
     boolean hasSkipped = false;
-    while (acceptAny(characters)) {
+    while (acceptAny(characters) || acceptNoBreakSpace(characters)) {
       hasSkipped = true;
     }
     return hasSkipped;
+  }
+
+  /**
+   * Consumes U+00A0, or U+202F as Java and ICU write before PM, if {@code characters} has a space.
+   */
+  private boolean acceptNoBreakSpace(String characters) {
+    if (position < end && bytes[position] < 0 && characters.contains(" ")) {
+      for (byte[] space : NO_BREAK_SPACES) {
+        int spaceEnd = Math.min(end, position + space.length);
+        if (Arrays.equals(bytes, position, spaceEnd, space, 0, space.length)) {
+          position = spaceEnd;
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private DateTimeParseException createError(String cause) {

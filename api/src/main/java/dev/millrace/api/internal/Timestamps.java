@@ -62,7 +62,7 @@ public final class Timestamps {
    * @throws DateTimeParseException with the cause
    */
   public static LocalDate parseDate(byte[] bytes, int start, int end) {
-    int epochDay = end - start == DATE_LENGTH ? parseIsoDay(bytes, start) : INVALID_DAY;
+    long epochDay = end - start == DATE_LENGTH ? parseIsoDay(bytes, start) : INVALID_DAY;
     if (epochDay == INVALID_DAY) {
       epochDay = new TimestampScanner(bytes, start, end).scanEpochDay();
     }

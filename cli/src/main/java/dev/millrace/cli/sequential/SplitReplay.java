@@ -3,14 +3,15 @@ package dev.millrace.cli.sequential;
 import dev.millrace.cli.submit.DataOptions;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
+import dev.millrace.engine.format.InputFormat;
 import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.python.PythonProgram;
 import dev.millrace.engine.sequential.SequentialRunner;
+import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -61,24 +62,21 @@ final class SplitReplay {
     StoragePath path =
         job.storage.resolveCanonicalPath(
             StoragePath.parse(DataOptions.resolveUri("--replay", matcher.group(1))));
-    boolean isTranscoded = !job.settings.getEncoding().equals(StandardCharsets.UTF_8);
+    InputFile file = null;
     long offset = Long.parseLong(matcher.group(2));
     for (int index = 0; index < job.splits.size(); index++) {
       for (InputSplit.Range range : job.splits.get(index).ranges()) {
-        if (ownsOffset(range, offset, isTranscoded)
+        if (range.offset() == 0
             && job.storage.resolveCanonicalPath(range.file().path()).equals(path)) {
+          file = range.file();
+          offset = InputFormat.findOwnedOffset(job.storage, file, job.settings, offset);
+        }
+        if (range.file().equals(file) && offset - range.offset() < Math.max(1, range.length())) {
           return index;
         }
       }
     }
     throw new CommandException(
         ExitCode.USAGE, "--replay " + location + " is not in the job's input");
-  }
-
-  /** The first range of a compressed or transcoded file owns all of it. */
-  private static boolean ownsOffset(InputSplit.Range range, long offset, boolean isTranscoded) {
-    return (isTranscoded || offset >= range.file().length())
-        ? range.offset() == 0
-        : (offset >= range.offset() && offset < range.offset() + range.length());
   }
 }

@@ -14,7 +14,11 @@ class MultiLineCsvTest extends LocalRunFixture {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"view, \"first\nclick,5\nlast\"\n", "view 5\",\"first\nclick,5\nlast\",7\"\n"})
+      strings = {
+        "view\t,\"first\nclick,5\nlast\"\n",
+        "view, \"first\nclick,5\nlast\"\n",
+        "view 5\",\"first\nclick,5\nlast\",7\"\n"
+      })
   void unbalancedQuoteIsRefusedInAFileThatIsNotReadAsCsv(String content) throws IOException {
     writeInput("a.log", content);
     for (Path job : writeJobs()) {
@@ -185,6 +189,30 @@ class MultiLineCsvTest extends LocalRunFixture {
       for (int splitBytes : SPLIT_BYTES) {
         assertThat(String.join("", computeParts(job, "--reducers=0", "--split-size", splitBytes)))
             .isEqualTo("click\t1\nclick\t2\n");
+      }
+    }
+  }
+
+  @Test
+  void quoteLongBeforeTheFirstCsvCallHidesNoLine() throws IOException {
+    String content = "view, \"first\n" + "inner,1\n".repeat(50_000) + "click,5\n";
+    for (Path job : writeJobs()) {
+      writeInput("a.log", content);
+      assertThat(computeParts(job, "--reducers=0")).containsExactly("click\t5\n");
+      writeInput("a.log", content + "last\"\n");
+      assertThat(captureError(1, job, "--reducers=0")).contains("offset 0", "--input-format csv");
+    }
+  }
+
+  @Test
+  void strayQuotesInALogAndCompleteRecordsAreAccepted() throws IOException {
+    writeInput("a.txt", "click,5\nview,\"a;\"\n");
+    writeInput("b.log", "view\t,\"first\nview 5\",\"first\nlast\"\n");
+    writeInput("c.txt", "sale;\"6,\"\n");
+    for (Path job : writeJobs()) {
+      for (int splitBytes : SPLIT_BYTES) {
+        assertThat(String.join("", computeParts(job, "--reducers=0", "--split-size", splitBytes)))
+            .isEqualTo("click\t5\nsale\t6,\n");
       }
     }
   }

@@ -1,14 +1,19 @@
 package dev.millrace.cli.run;
 
 import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 
 /** Runs one rollup, as four kinds of job, on the ways in which people save a table. */
@@ -24,7 +29,8 @@ class TextFormatsTest extends LocalRunFixture {
           Map.entry("tabs.csv", CLEAN.replace(',', '\t')),
           Map.entry("plain.tsv", "id\tsite_name\tcost\n\"1\" a\té\t3\n2\"\té\t4\n"),
           Map.entry("quoted.tsv", "\"id\"\t\"site_name\"\t\"cost\"\n\"1\"\t\"é\"\t\"7\"\n"),
-          Map.entry("pandas.tsv", "id\tsite_name\tcost\n\"1\té\t3\n2\"\t\"é\"\t7\n"),
+          Map.entry("pandas.tsv", "id\tsite_name\tcost\n\"0\n1\té\t3\n2\"\t\"é\"\t7\n"),
+          Map.entry("own.tsv", "\"id\"\tsite_name\tcost\n\"1\té\t3\n2\"\t\"é\"\t7\n"),
           Map.entry("hint.csv", "sep=|\n" + CLEAN.replace(',', '|')),
           Map.entry(
               "exports.csv",
@@ -173,6 +179,25 @@ class TextFormatsTest extends LocalRunFixture {
     for (Path job : writeJobs()) {
       assertThat(captureError(1, job, "--header")).contains("at offset 18", "unbalanced quote");
       assertThat(computeParts(job, "--header", "--max-bad-records", 1)).containsExactly("é\t7\n");
+    }
+  }
+
+  @Test
+  void replayMapsTheSplitThatOwnsTheRecord() throws IOException {
+    Path job = writeFile("parse.py", "def map(line):\n    yield int(line), None\n");
+    Path file = input.resolve("events");
+    String numbers =
+        new Random(1).ints(2000).mapToObj(number -> number + "\n").collect(Collectors.joining());
+    for (boolean isCompressed : List.of(true, false)) {
+      try (OutputStream stored = Files.newOutputStream(file);
+          OutputStream content = isCompressed ? new GZIPOutputStream(stored) : stored) {
+        content.write(
+            ((isCompressed ? "1\n" : "\0\0").repeat(2500) + "N/A\n" + numbers).getBytes(UTF_8));
+      }
+      String location = file + ":5000";
+      assertThat(captureError(1, job, "--reducers=0", "--split-size=4k")).contains(location);
+      assertThat(captureError(1, job, "--reducers=0", "--split-size=4k", "--replay", location))
+          .contains("N/A");
     }
   }
 

@@ -57,6 +57,9 @@ final class CallSites {
       Set.of(Opcode.INEG, Opcode.LNEG, Opcode.FNEG, Opcode.DNEG, Opcode.ARRAYLENGTH);
   private static final Operand UNKNOWN = new Operand(ConstantDescs.CD_Object);
 
+  /** An object whose constructor has not run. A stack map frame does not give its class. */
+  private static final Operand UNINITIALIZED = new Operand(ConstantDescs.CD_void);
+
   /** The classes and methods that give a collection, or its collector, which compares by equals. */
   private static final Pattern STANDARD_SOURCE =
       Pattern.compile(
@@ -166,6 +169,15 @@ final class CallSites {
 
   private void visitFrame(StackMapFrameInfo frame) {
     stack.clear();
+    for (StackMapFrameInfo.VerificationTypeInfo entry : frame.stack()) {
+      stack.push(
+          switch (entry) {
+            case StackMapFrameInfo.ObjectVerificationTypeInfo object ->
+                new Operand(object.classSymbol());
+            case StackMapFrameInfo.UninitializedVerificationTypeInfo _ -> UNINITIALIZED;
+            default -> UNKNOWN;
+          });
+    }
     inferredLocals.clear();
     int slot = 0;
     for (StackMapFrameInfo.VerificationTypeInfo local : frame.locals()) {
@@ -241,6 +253,10 @@ final class CallSites {
     int receiverCount = invocation.opcode() == Opcode.INVOKESTATIC ? 0 : 1;
     Call call =
         addCall(invocation.method(), popOperands(type.parameterCount() + receiverCount), false);
+    if (invocation.name().equalsString(ConstantDescs.INIT_NAME)
+        && call.operands().getFirst().equals(UNINITIALIZED)) {
+      replaceOperands(1, invocation.owner().asSymbol());
+    }
     if (!type.returnType().equals(ConstantDescs.CD_void)) {
       boolean isStandard =
           call.getQualifiedName().equals("java/util/stream/Stream.collect")

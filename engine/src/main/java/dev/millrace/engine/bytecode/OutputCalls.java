@@ -19,7 +19,7 @@ public final class OutputCalls {
       JarClasses classes, OwnClasses ownClasses, String jobName) {
     return CallSites.listCalls(classes, ownClasses, jobName).stream()
         .filter(call -> call.getQualifiedName().equals("dev/millrace/api/Output.write"))
-        .map(call -> call.isMethodReference() ? UNKNOWN_TYPES : listArgumentTypes(call))
+        .map(OutputCalls::listArgumentTypes)
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package dev.millrace.engine.codec;
 
+import dev.millrace.api.Column;
 import dev.millrace.api.Text;
 import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.Utf8;
@@ -7,8 +8,8 @@ import dev.millrace.engine.program.RecordBatch;
 import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** Formats objects as output columns by their run-time class, which may be any supported type. */
 public final class ObjectFormatter {
   public static final String VALUE_NAME = "value";
+
+  private record Component(String name, @Nullable Object value) {}
 
   private record TypeFormat(DataType type, Codec codec, ColumnFormatter formatter) {}
 
@@ -49,7 +52,7 @@ public final class ObjectFormatter {
       case Optional<?> optional -> appendElement(optional.orElse(null), allowsTabs, row);
       // Type arguments are erased at run time, so each component is formatted by its own class.
       case Record record when isGeneric(record.getClass()) ->
-          readComponents(record).values().forEach(component -> appendObject(component, false, row));
+          readComponents(record).forEach(component -> appendObject(component.value(), false, row));
       case List<?> list -> row.appendToken(appendJson(list, new StringBuilder()).toString());
       default -> {
         TypeFormat format = findFormat(value);
@@ -98,9 +101,9 @@ public final class ObjectFormatter {
       }
       case Record record -> {
         json.append('{');
-        for (Map.Entry<String, @Nullable Object> component : readComponents(record).entrySet()) {
-          JsonFormatter.appendString(component.getKey(), json.append(separator));
-          appendJson(component.getValue(), json.append(':'));
+        for (Component component : readComponents(record)) {
+          JsonFormatter.appendString(component.name(), json.append(separator));
+          appendJson(component.value(), json.append(':'));
           separator = ",";
         }
         json.append('}');
@@ -136,13 +139,16 @@ public final class ObjectFormatter {
     return format;
   }
 
-  private static Map<String, @Nullable Object> readComponents(Object record) {
-    Map<String, @Nullable Object> components = new LinkedHashMap<>();
+  private static List<Component> readComponents(Object record) {
+    List<Component> components = new ArrayList<>();
     try {
       for (RecordComponent component : record.getClass().getRecordComponents()) {
         Field field = record.getClass().getDeclaredField(component.getName());
         field.setAccessible(true);
-        components.put(component.getName(), field.get(record));
+        Column column = component.getAnnotation(Column.class);
+        boolean isRenamed = column != null && !column.value().isEmpty();
+        components.add(
+            new Component(isRenamed ? column.value() : component.getName(), field.get(record)));
       }
     } catch (ReflectiveOperationException exception) {
       throw new IllegalArgumentException(

@@ -26,6 +26,7 @@ public final class TableSink implements RowSink {
   private @Nullable RowWriter writer;
   private boolean areColumnsDeclared;
   private long rowCount;
+  private List<EncodedColumn> expectedColumns = List.of();
 
   /** Creates a sink that calls {@code writerFactory} once it knows the columns. */
   public TableSink(Function<TableSchema, RowWriter> writerFactory) {
@@ -37,6 +38,18 @@ public final class TableSink implements RowSink {
     if (writer == null) {
       areColumnsDeclared = true;
       createWriter(Stream.concat(keyColumns.stream(), valueColumns.stream()).toList());
+    }
+  }
+
+  /** Sets the columns that the job's code shows, for a task without rows. */
+  public void setExpectedColumns(List<EncodedColumn> keyColumns, List<EncodedColumn> valueColumns) {
+    expectedColumns = Stream.concat(keyColumns.stream(), valueColumns.stream()).toList();
+  }
+
+  /** Declares the expected columns, if no row has shown the real ones. */
+  public void declareExpectedColumns() {
+    if (!expectedColumns.isEmpty()) {
+      declareColumns(List.of(), expectedColumns);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.millrace.engine.format;
 
+import dev.millrace.engine.format.text.RangeReader;
 import dev.millrace.engine.program.InputOption;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.Syntax;
@@ -9,6 +10,7 @@ import dev.millrace.storage.InputFile;
 import dev.millrace.storage.Storage;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -55,6 +57,23 @@ public enum InputFormat {
     return Arrays.stream(values())
         .filter(format -> format.suffixes.stream().anyMatch(name::endsWith))
         .findFirst();
+  }
+
+  /**
+   * Returns a stored offset in the range that owns the record which a message locates at {@code
+   * recordOffset}. The first range of a compressed or transcoded file owns all of it.
+   */
+  public static long findOwnedOffset(
+      Storage storage, InputFile file, JobSettings settings, long recordOffset) throws IOException {
+    if (recordOffset >= file.length()) {
+      return 0;
+    }
+    if (resolveFormat(storage, file, settings) == PARQUET) {
+      return recordOffset;
+    }
+    return settings.getEncoding().equals(StandardCharsets.UTF_8)
+        ? RangeReader.findOwnedOffset(storage, file, recordOffset)
+        : 0;
   }
 
   /** Returns the declared format, else that of the file's suffix. */

@@ -1,6 +1,7 @@
 package dev.millrace.engine.input;
 
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.storage.Compression;
 import dev.millrace.storage.InputChangedException;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputSplit;
@@ -123,6 +124,11 @@ public final class RangeSequence<T> implements AutoCloseable {
         return opener.openRange(range);
       }
       file.verifyUnchanged(storage);
+      if (file.length() == 0 && file.getCompression() != Compression.NONE) {
+        throw new TaskFailure(
+            TaskFailure.Kind.INVALID_JOB,
+            "Cannot read " + file.path() + ": the compressed file is truncated: it has 0 bytes");
+      }
       return null;
     } catch (InputChangedException e) {
       // The coordinator looks for itself, because this machine may only lack the mount.

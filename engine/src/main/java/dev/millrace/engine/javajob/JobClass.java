@@ -114,6 +114,16 @@ public record JobClass(
         && !SumJob.class.isAssignableFrom(getJavaClass());
   }
 
+  /** Returns whether the job declares no reduce method, so that each row is a key and a value. */
+  boolean writesOnlyValues() {
+    return !hasReduce()
+        || Arrays.stream(getJavaClass().getMethods())
+            .anyMatch(
+                method ->
+                    method.getDeclaringClass() == MapOnlyJob.class
+                        && method.getName().equals("reduce"));
+  }
+
   boolean hasSecondarySort() {
     return groupColumnCount < keyType.getColumns().size();
   }

@@ -10,12 +10,15 @@ import dev.millrace.api.Output;
 import dev.millrace.api.Reducer;
 import dev.millrace.api.SideFile;
 import dev.millrace.api.Text;
+import dev.millrace.engine.codec.EncodedColumn;
 import dev.millrace.engine.program.JobParameters;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
 import java.lang.reflect.InvocationTargetException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /** One instance of the user's class, its life cycle, and the context that it sees. */
 final class JobInstance implements JobContext {
@@ -81,6 +84,13 @@ final class JobInstance implements JobContext {
   @SuppressWarnings("unchecked") // JobClass has compared the reducer's types with the mapper's.
   Reducer<Object, Object> getReducer() {
     return job instanceof Reducer<?, ?> ? (Reducer<Object, Object>) job : JobInstance::writeValues;
+  }
+
+  /** Returns the columns that reduce writes after the key, if the job's jar shows them. */
+  Optional<List<EncodedColumn>> findWrittenColumns() {
+    return JavaProgramLoader.translateFailures(
+        code.jobClass.getJavaClass().getName(),
+        () -> JobRows.analyzeJar(code.jobClass, sideFiles.getJobJar()).findWrittenColumns());
   }
 
   private static void writeValues(Object key, Iterable<Object> values, Output output) {

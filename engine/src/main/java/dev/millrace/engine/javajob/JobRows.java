@@ -1,6 +1,10 @@
 package dev.millrace.engine.javajob;
 
 import dev.millrace.api.Text;
+import dev.millrace.engine.bytecode.JarClasses;
+import dev.millrace.engine.bytecode.OutputCalls;
+import dev.millrace.engine.bytecode.OwnClasses;
+import dev.millrace.engine.codec.ColumnFormatter;
 import dev.millrace.engine.codec.DataType;
 import dev.millrace.engine.codec.EncodedColumn;
 import dev.millrace.engine.codec.Encoding;
@@ -8,14 +12,18 @@ import dev.millrace.engine.codec.ObjectFormatter;
 import dev.millrace.engine.codec.TableSchema;
 import dev.millrace.engine.codec.TypeResolver;
 import dev.millrace.engine.program.StageSettings;
+import java.io.IOException;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -41,6 +49,35 @@ public final class JobRows {
     if (!writes.stream().flatMap(List::stream).allMatch(JobRows::isExact)) {
       writes.clear();
     }
+  }
+
+  /** Analyzes the code of {@code job} in {@code jar}, which a job under JobTester lacks. */
+  static JobRows analyzeJar(JobClass job, Path jar) throws IOException {
+    if (Files.notExists(jar)) {
+      return new JobRows(job, List.of());
+    }
+    String className = job.getJavaClass().getName();
+    JarClasses classes = JarClasses.readJar(jar, name -> !name.startsWith("META-INF/"));
+    return new JobRows(
+        job, OutputCalls.listCalls(classes, OwnClasses.forJar(jar, className), className));
+  }
+
+  /** Returns the columns of the first write, if they are known. All rows must have the same. */
+  Optional<List<EncodedColumn>> findWrittenColumns() {
+    if (writes.isEmpty()) {
+      return Optional.empty();
+    }
+    List<EncodedColumn> columns = new ArrayList<>();
+    try {
+      for (Class<?> argument : writes.getFirst()) {
+        Class<?> written = argument == char.class ? String.class : StageCode.boxClass(argument);
+        DataType type = TypeResolver.resolveClass(written, ObjectFormatter.VALUE_NAME);
+        columns.addAll(new ColumnFormatter(type, Encoding.VALUE).getEncodedColumns());
+      }
+    } catch (IllegalArgumentException _) {
+      return Optional.empty(); // A generic record has no declared columns.
+    }
+    return Optional.of(columns);
   }
 
   /** Returns each list of column names that the rows can have, or no list if that is unknown. */
@@ -100,6 +137,7 @@ public final class JobRows {
     return expected.isAssignableFrom(StageCode.boxClass(type))
         || (type == long.class && expected == Integer.class)
         || (type == double.class && expected == Float.class)
+        || (type == float.class && expected == Double.class)
         || (type == char.class && expected == String.class);
   }
 

@@ -31,6 +31,7 @@ final class ReduceLoop implements Runnable, Output {
   private final ValuesFactory valuesFactory;
   private final ObjectFormatter formatter;
   private final @Nullable ResultOutput results;
+  private final @Nullable TableOutput tableOutput;
   private final Output userOutput;
   private final RowBuffer rows;
 
@@ -52,10 +53,11 @@ final class ReduceLoop implements Runnable, Output {
     this.cursor = new GroupCursor(guard, input, code, code.jobClass.hasSecondarySort());
     this.valuesFactory = code.groupValues.createInstance(cursor, code.valueCodec);
     this.formatter = new ObjectFormatter(code.outputCodecs);
-    Output rowOutput =
+    this.tableOutput =
         this.sink instanceof TableSink table
             ? new TableOutput(instance, cursor, formatter, table)
-            : this;
+            : null;
+    Output rowOutput = tableOutput == null ? this : tableOutput;
     this.results =
         output instanceof ResultSink result
             ? new ResultOutput(
@@ -71,6 +73,9 @@ final class ReduceLoop implements Runnable, Output {
     }
     if (results != null) {
       results.flushRecords();
+    }
+    if (tableOutput != null) {
+      tableOutput.finishRows();
     }
     flushRows();
   }

@@ -46,31 +46,37 @@ final class ResultOutput implements Output {
   /** Java passes an {@code Integer} here only as an Object, but an {@code int} as a long. */
   @Override
   public void write(long value) {
-    if (resultClass == Integer.class && value == (int) value) {
-      write((Object) (int) value);
-    } else {
-      write((Object) value);
-    }
+    boolean isNarrowed = resultClass == Integer.class && value == (int) value;
+    writeResult(isNarrowed ? (Object) (int) value : (Object) value, value);
   }
 
-  /** Java passes a {@code float} as a double. */
+  /** A class that was compiled without {@link #write(float)} passes a {@code float} here. */
   @Override
   public void write(double value) {
-    if (resultClass == Float.class && Double.compare(value, (float) value) == 0) {
-      write((Object) (float) value);
-    } else {
-      write((Object) value);
-    }
+    boolean isNarrowed = resultClass == Float.class && Double.compare(value, (float) value) == 0;
+    writeResult(isNarrowed ? (Object) (float) value : (Object) value, value);
+  }
+
+  @Override
+  public void write(float value) {
+    writeResult(resultClass == Double.class ? (Object) (double) value : (Object) value, value);
   }
 
   @Override
   public void write(Object value) {
-    if (!resultClass.isInstance(value)) {
-      throw failTask(value == null ? "null" : "a " + value.getClass().getName());
+    writeResult(value, value);
+  }
+
+  /**
+   * The published row has {@code argument}, as in a single job, and later stages {@code result}.
+   */
+  private void writeResult(Object result, Object argument) {
+    if (!resultClass.isInstance(result)) {
+      throw failTask(result == null ? "null" : "a " + result.getClass().getName());
     }
-    addRecord(value);
+    addRecord(result);
     if (rows != null) {
-      rows.write(value);
+      rows.write(argument);
     }
   }
 

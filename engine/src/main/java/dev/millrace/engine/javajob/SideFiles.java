@@ -35,6 +35,10 @@ final class SideFiles {
     this.directory = directory;
   }
 
+  Path getJobJar() {
+    return directory.resolve(JobSettings.JAR_ARTIFACT_NAME);
+  }
+
   boolean containsFile(String name) {
     return !name.contains("/") && Files.isRegularFile(directory.resolve(name));
   }

@@ -2,10 +2,14 @@ package dev.millrace.engine.javajob;
 
 import dev.millrace.api.Counter;
 import dev.millrace.api.Output;
+import dev.millrace.engine.codec.ColumnFormatter;
 import dev.millrace.engine.codec.EncodedRow;
+import dev.millrace.engine.codec.Encoding;
 import dev.millrace.engine.codec.ObjectFormatter;
 import dev.millrace.engine.codec.TableSink;
+import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.TaskFailure;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the rows of a reduce call to an output with named columns. */
 final class TableOutput implements Output {
@@ -14,12 +18,31 @@ final class TableOutput implements Output {
   private final ObjectFormatter formatter;
   private final TableSink sink;
   private final EncodedRow row = new EncodedRow();
+  private final RecordBatch scratch = new RecordBatch(1, 0);
+
+  /** Present if only the job's values are written, whose declared type has its type arguments. */
+  private final @Nullable ColumnFormatter valueFormatter;
 
   TableOutput(JobInstance instance, GroupCursor cursor, ObjectFormatter formatter, TableSink sink) {
     this.instance = instance;
     this.cursor = cursor;
     this.formatter = formatter;
     this.sink = sink;
+    JobClass job = instance.code.jobClass;
+    valueFormatter =
+        job.writesOnlyValues() ? new ColumnFormatter(job.valueType(), Encoding.VALUE) : null;
+    if (valueFormatter != null) {
+      sink.declareColumns(cursor.getGroupColumns(), valueFormatter.getEncodedColumns());
+    }
+  }
+
+  /** Follows the last row, while the job's classes can still be loaded. */
+  void finishRows() {
+    if (valueFormatter == null && sink.getRowCount() == 0) {
+      instance
+          .findWrittenColumns()
+          .ifPresent(columns -> sink.setExpectedColumns(cursor.getGroupColumns(), columns));
+    }
   }
 
   @Override
@@ -58,7 +81,12 @@ final class TableOutput implements Output {
       row.clear();
       cursor.addGroupColumns(row);
       for (Object value : values) {
-        formatter.addColumns(value, row);
+        if (valueFormatter == null) {
+          formatter.addColumns(value, row);
+        } else {
+          int length = instance.code.valueCodec.encode(value, scratch, 0);
+          valueFormatter.addColumns(scratch.getBytes(), 0, length, row);
+        }
       }
       sink.writeRow(row);
     } catch (IllegalArgumentException exception) {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param csvDelimiter the delimiter of the CSV methods that take none
  * @param shadowedNames JSON members that appear beside the exact name of a field that they also
  *     match, and so are other columns
+ * @param guessedFieldCount the number of fields in a record if only the first rows suggest that
+ *     fields are quoted; 0 if the quoting is declared, or if there is none
  */
 public record TextLayout(
     Syntax syntax,
@@ -19,7 +21,8 @@ public record TextLayout(
     char csvDelimiter,
     Quoting quoting,
     @Nullable Header header,
-    Set<String> shadowedNames) {
+    Set<String> shadowedNames,
+    int guessedFieldCount) {
   public static final TextLayout LINES = forLines(',', Quoting.NONE);
 
   /** What a quote at the start of a field means. */
@@ -88,11 +91,11 @@ public record TextLayout(
 
   /** Returns the layout of lines that only the job interprets. */
   public static TextLayout forLines(char csvDelimiter, Quoting quoting) {
-    return new TextLayout(Syntax.LINES, '\t', csvDelimiter, quoting, null, Set.of());
+    return new TextLayout(Syntax.LINES, '\t', csvDelimiter, quoting, null, Set.of(), 0);
   }
 
   public static TextLayout forJson(Set<String> shadowedNames) {
-    return new TextLayout(Syntax.JSON, '\t', ',', Quoting.NONE, null, shadowedNames);
+    return new TextLayout(Syntax.JSON, '\t', ',', Quoting.NONE, null, shadowedNames, 0);
   }
 
   public boolean isCsv() {

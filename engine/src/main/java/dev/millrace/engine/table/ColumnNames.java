@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -87,14 +88,19 @@ public final class ColumnNames {
    * Returns a column for each field: a stored one, else a directory's, else nulls if it is
    * optional.
    *
+   * @param textParser adapts the text of a directory to a field, which may be a list or a record
    * @throws SchemaException if a column is missing or ambiguous
    */
-  public List<BatchColumn> bindColumns(List<Field> fields, ColumnFactory factory)
+  public List<BatchColumn> bindColumns(
+      List<Field> fields,
+      ColumnFactory factory,
+      BiFunction<Field, BatchColumn, BatchColumn> textParser)
       throws SchemaException {
     List<BatchColumn> columns = new ArrayList<>();
     for (Field field : fields) {
       int index = findIndex(field, fields);
-      columns.add(index >= 0 ? factory.createColumn(field, index) : createAbsentColumn(field));
+      columns.add(
+          index >= 0 ? factory.createColumn(field, index) : createAbsentColumn(field, textParser));
     }
     return columns;
   }
@@ -111,7 +117,8 @@ public final class ColumnNames {
     return matches.isEmpty() ? -1 : matches.getFirst();
   }
 
-  private BatchColumn createAbsentColumn(Field field) throws SchemaException {
+  private BatchColumn createAbsentColumn(
+      Field field, BiFunction<Field, BatchColumn, BatchColumn> textParser) throws SchemaException {
     Optional<BatchColumn> column = isTopLevel ? findDirectoryColumn(file, field) : Optional.empty();
     if (column.isEmpty() && !field.isOptional()) {
       int listedCount = Math.min(names.size(), MAX_LISTED_NAME_COUNT);
@@ -123,7 +130,8 @@ public final class ColumnNames {
                   String.join(", ", names.subList(0, listedCount)),
                   listedCount < names.size() ? ", ..." : ""));
     }
-    return column.orElseGet(
-        () -> new ConstantColumn(field.name(), null, BatchColumn.Presence.ABSENT));
+    return column
+        .map(text -> textParser.apply(field, text))
+        .orElseGet(() -> new ConstantColumn(field.name(), null, BatchColumn.Presence.ABSENT));
   }
 }

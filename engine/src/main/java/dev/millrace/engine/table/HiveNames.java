@@ -14,11 +14,9 @@ public final class HiveNames {
 
   private HiveNames() {}
 
-  /**
-   * Returns the part of a directory's name after {@code =}. Empty text becomes null, as in Hive.
-   */
+  /** Returns the part of a directory's name after {@code =}. {@code text} must not be empty. */
   public static String formatValue(byte @Nullable [] text) {
-    if (text == null || text.length == 0) {
+    if (text == null) {
       return NULL_VALUE;
     }
     Utf8.checkValid(text, 0, text.length);

@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A column that is stored as text, and parsed as the field's type without surrounding spaces. */
 public abstract class TextColumn extends BatchColumn {
+  // A number of at most this length and of normal magnitude keeps all of its digits.
+  private static final int MAX_EXACT_FLOAT_BYTES = 7;
+  private static final int MAX_EXACT_DOUBLE_BYTES = 15;
+
   protected TextColumn(String name) {
     super(name);
   }
@@ -45,21 +49,53 @@ public abstract class TextColumn extends BatchColumn {
 
   @Override
   public float getFloat(int row) {
-    double exact = getDouble(row);
-    float value =
-        Double.isFinite(exact) ? Float.parseFloat(getText(row).toString()) : (float) exact;
+    Text text = getText(row).trim();
+    double exact = parseDouble(text);
+    float value = Double.isFinite(exact) ? Float.parseFloat(text.toString()) : (float) exact;
     if (Float.isInfinite(value) && !Double.isInfinite(exact)) {
       throw createValueError(exact + " is out of the range of float");
+    }
+    if (Float.isFinite(value)
+        && (text.getByteCount() > MAX_EXACT_FLOAT_BYTES || Math.abs(value) < Float.MIN_NORMAL)) {
+      checkNotRounded(text, value, Float.toString(value), "float");
     }
     return value;
   }
 
   @Override
   public double getDouble(int row) {
+    Text text = getText(row).trim();
+    double value = parseDouble(text);
+    if (Double.isFinite(value)
+        && (text.getByteCount() > MAX_EXACT_DOUBLE_BYTES || Math.abs(value) < Double.MIN_NORMAL)) {
+      checkNotRounded(text, value, Double.toString(value), "double");
+    }
+    return value;
+  }
+
+  private double parseDouble(Text text) {
     try {
-      return getText(row).trim().parseDouble();
+      return text.parseDouble();
     } catch (NumberFormatException e) {
       throw createParseError(e);
+    }
+  }
+
+  /**
+   * Throws unless {@code text} equals {@code shortest}, the shortest decimal that identifies {@code
+   * value}, or is {@code value} correctly rounded to its number of digits, as printf writes it.
+   */
+  private void checkNotRounded(Text text, double value, String shortest, String typeName) {
+    if (text.contentEquals(shortest)) {
+      return;
+    }
+    BigDecimal decimal = text.parseBigDecimal();
+    BigDecimal error = new BigDecimal(value).subtract(decimal).abs();
+    if (error.add(error).compareTo(decimal.ulp()) > 0
+        && decimal.compareTo(new BigDecimal(shortest)) != 0) {
+      throw createValueError(
+          "%s is not exactly a %s, which would round it to %s; declare the component as BigDecimal"
+              .formatted(text, typeName, shortest));
     }
   }
 

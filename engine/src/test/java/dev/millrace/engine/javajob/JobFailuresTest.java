@@ -98,7 +98,6 @@ class JobFailuresTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "a,\"first\nmiddle,1\nlast\"",
         "a,b\nignored,\"first\nmiddle,1\nignored\"",
         "ignored,\"first\nmiddle,1\nignored\"\na,b,c",
         "ignored\ttab,\"first\nmiddle,1\nignored\"\na,b",
@@ -109,6 +108,22 @@ class JobFailuresTest {
         .containsExactly("a");
     assertThat(new JobTester(IndirectCsv.class).addInputFile("a.log", content).runJob().getRows())
         .containsExactly("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a,\"first\nmiddle,1\nlast\"",
+        "ignored,\"first\nmiddle,1\nignored\"",
+        "ignored\ttab,\"first\nmiddle,1\nignored\"",
+        "ignored 5\" disk,\"first\nmiddle,1\nignored\",7\" disk"
+      })
+  void lineBreakInCsvFieldIsNeverMisread(String content) {
+    for (JobTester tester :
+        List.of(new JobTester(TolerantCsv.class), new JobTester(IndirectCsv.class))) {
+      assertThatThrownBy(tester.addInputFile("a.log", content).setMaxBadRecords(9)::runJob)
+          .hasMessageContaining("line breaks inside quoted fields");
+    }
   }
 
   static class CsvParser {

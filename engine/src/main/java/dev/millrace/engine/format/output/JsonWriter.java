@@ -27,6 +27,7 @@ final class JsonWriter implements RowWriter {
       row.appendJson(index, names.get(index), index == 0 ? json : json.append(','));
     }
     byte[] line = json.append("}\n").toString().getBytes(UTF_8);
+    RowLimits.checkLength(line, line.length, names, row);
     file.writeRows(line, 0, line.length, 1);
   }
 

@@ -145,10 +145,14 @@ final class PartitionedWriter implements RowWriter {
   private String formatDirectory(EncodedRow row) {
     var directory = new StringBuilder();
     for (int index = 0; index < partitionIndexes.length; index++) {
-      String name =
-          partitionNames.get(index)
-              + "="
-              + HiveNames.formatValue(row.formatText(partitionIndexes[index]));
+      byte[] text = row.formatText(partitionIndexes[index]);
+      if (text != null && text.length == 0) {
+        throw new IllegalArgumentException(
+            ("--partition-by %s has empty text, which a directory name cannot tell from null; write"
+                    + " another value, or a null in a column that is declared as Optional")
+                .formatted(partitionNames.get(index)));
+      }
+      String name = partitionNames.get(index) + "=" + HiveNames.formatValue(text);
       byte[] encoded = name.getBytes(UTF_8);
       if (encoded.length > MAX_NAME_BYTES) {
         throw new IllegalArgumentException(

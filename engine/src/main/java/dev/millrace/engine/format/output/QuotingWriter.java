@@ -74,6 +74,7 @@ final class QuotingWriter implements RowWriter {
     if (heldLines == null) {
       file.writeRows(line, 0, length, 1);
     } else {
+      RowLimits.checkLength(line, length, names, row);
       store.addBytes(heldLines, line, length);
       heldRowCount++;
     }
@@ -130,7 +131,7 @@ final class QuotingWriter implements RowWriter {
         // Many readers skip an empty line, so it is written only where "" is another value.
         appendField(NO_BYTES, isOnlyColumn && !(header != null && canBeEmpty(type)));
       } else if (text.length == 0) {
-        appendField(text, isCsv || isOnlyColumn || type.kind() == DataType.Kind.OPTIONAL);
+        appendField(text, true);
       } else {
         appendField(
             text,

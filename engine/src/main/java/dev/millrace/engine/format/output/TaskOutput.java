@@ -117,6 +117,9 @@ public final class TaskOutput implements AutoCloseable {
   public void writeRemainingRows() {
     if (table != null) {
       table.findInferredSchema().ifPresent(this::reportSchema);
+      if (current != null && (options.hasHeader() || options.format() == OutputFormat.PARQUET)) {
+        table.declareExpectedColumns();
+      }
       if (current != null && options.format() == OutputFormat.PARQUET) {
         table.declarePlaceholderColumn();
       }

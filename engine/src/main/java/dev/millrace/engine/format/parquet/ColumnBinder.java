@@ -1,6 +1,7 @@
 package dev.millrace.engine.format.parquet;
 
 import dev.millrace.engine.format.parquet.GroupColumn.Shape;
+import dev.millrace.engine.format.text.JsonColumn;
 import dev.millrace.engine.table.BatchColumn;
 import dev.millrace.engine.table.ColumnNames;
 import dev.millrace.engine.table.Field;
@@ -32,7 +33,10 @@ final class ColumnBinder {
   List<BatchColumn> bindFields(List<Field> fields, SchemaNode group) throws SchemaException {
     List<String> names = group.children.stream().map(SchemaNode::getName).toList();
     return new ColumnNames(path, names, group.path.isEmpty())
-        .bindColumns(fields, (field, index) -> bindMember(field, group.children.get(index)));
+        .bindColumns(
+            fields,
+            (field, index) -> bindMember(field, group.children.get(index)),
+            JsonColumn::parseIfNested);
   }
 
   /** Returns the readers of the bound leaves, in the schema's order. */

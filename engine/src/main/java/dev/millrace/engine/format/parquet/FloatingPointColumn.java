@@ -24,8 +24,14 @@ final class FloatingPointColumn extends ValueColumn {
     return getDouble(row);
   }
 
+  /** Widens by the shortest decimal, so that 0.1 is the same double as in a text file. */
   @Override
   public double getDouble(int row) {
+    double value = readStoredValue(row);
+    return type == Type.DOUBLE ? value : Double.parseDouble(Float.toString((float) value));
+  }
+
+  private double readStoredValue(int row) {
     long bits = readBits(row);
     if (type == Type.DOUBLE) {
       return Double.longBitsToDouble(bits);
@@ -38,7 +44,7 @@ final class FloatingPointColumn extends ValueColumn {
 
   @Override
   public float getFloat(int row) {
-    double value = getDouble(row);
+    double value = readStoredValue(row);
     return (float) value == value || Double.isNaN(value) ? (float) value : super.getFloat(row);
   }
 
@@ -54,7 +60,7 @@ final class FloatingPointColumn extends ValueColumn {
   /** Returns the shortest decimal that identifies the number, as a text format would hold it. */
   @Override
   public BigDecimal getDecimal(int row) {
-    if (!Double.isFinite(getDouble(row))) {
+    if (!Double.isFinite(readStoredValue(row))) {
       throw createInexactError(row, "a decimal");
     }
     return new BigDecimal(formatValue(row));
@@ -70,7 +76,7 @@ final class FloatingPointColumn extends ValueColumn {
 
   /** pandas stores an integer column with a null as DOUBLE, and thereby rounds long IDs. */
   private double readUnroundedValue(int row) {
-    double value = getDouble(row);
+    double value = readStoredValue(row);
     if (Math.abs(value) >= exactIntegerLimit && Double.isFinite(value)) {
       throw createValueError(
           formatValue(row)
@@ -81,7 +87,7 @@ final class FloatingPointColumn extends ValueColumn {
   }
 
   private String formatValue(int row) {
-    double value = getDouble(row);
+    double value = readStoredValue(row);
     return type == Type.DOUBLE ? Double.toString(value) : Float.toString((float) value);
   }
 }

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * without a slot.
  */
 final class LeafReader {
+  /** Bounds the entries of a batch of lists, unless the batch is a single row. */
+  private static final int LOOKAHEAD_ENTRY_COUNT = 8192;
+
   final SchemaNode leaf;
 
   /** The batch's values by slot, as {@link ValueDecoder} gives them. A null's is undefined. */
@@ -41,13 +44,14 @@ final class LeafReader {
   private boolean[] nulls = new boolean[ParquetReader.BATCH_ROW_COUNT];
 
   // Repetition levels are decoded ahead, since only the next row's first entry ends a row.
-  private final long[] lookahead = new long[ParquetReader.BATCH_ROW_COUNT];
+  private final long[] lookahead;
   private int lookaheadStart;
   private int lookaheadEnd;
   private int copiedBytes;
 
   LeafReader(SchemaNode leaf, ChunkReader chunk, boolean reusesBuffers) {
     this.leaf = leaf;
+    lookahead = new long[leaf.repetitionLevel == 0 ? 0 : LOOKAHEAD_ENTRY_COUNT];
     pages = new PageSequence(leaf, chunk, reusesBuffers);
     Type type = leaf.element.getType();
     isBinary = type == Type.BYTE_ARRAY || type == Type.FIXED_LEN_BYTE_ARRAY || type == Type.INT96;
@@ -65,10 +69,20 @@ final class LeafReader {
     return hasNulls && nulls[slot];
   }
 
-  /** Returns how many rows the next batch may have. Outside lists, a batch is within one page. */
+  /** Returns how many rows the next batch may have. A batch of several rows is within one page. */
   int getAvailableRowCount() throws IOException {
     checkRowCount(pages.findEntries());
-    return leaf.repetitionLevel == 0 ? pages.remainingCount : Integer.MAX_VALUE;
+    if (leaf.repetitionLevel == 0) {
+      return pages.remainingCount;
+    }
+    fillLookahead();
+    int rowCount = 0;
+    for (int index = lookaheadStart + 1;
+        index < lookaheadEnd && rowCount < ParquetReader.BATCH_ROW_COUNT;
+        index++) {
+      rowCount += lookahead[index] == 0 ? 1 : 0;
+    }
+    return Math.max(1, rowCount);
   }
 
   void checkChunkEnd() throws IOException {
@@ -106,16 +120,12 @@ final class LeafReader {
 
   private int readLists(int rowCount) throws IOException {
     entryCount = 0;
-    bytes = isBinary ? new byte[copiedBytes + ChunkReader.PADDING_BYTES] : bytes;
+    bytes = isBinary ? new byte[ChunkReader.PADDING_BYTES] : bytes;
     copiedBytes = 0;
     int valueCount = 0;
     int startedRowCount = 0;
     while (pages.findEntries()) {
-      if (lookaheadStart == lookaheadEnd) {
-        lookaheadStart = 0;
-        lookaheadEnd = Math.min(lookahead.length, pages.remainingCount);
-        pages.repetitionLevels.decodeValues(lookahead, 0, lookaheadEnd);
-      }
+      fillLookahead();
       InvalidParquetException.check(
           entryCount > 0 || lookahead[lookaheadStart] == 0, "a row starts inside a list");
       int end = lookaheadStart;
@@ -131,6 +141,14 @@ final class LeafReader {
     return valueCount;
   }
 
+  private void fillLookahead() {
+    if (lookaheadStart == lookaheadEnd) {
+      lookaheadStart = 0;
+      lookaheadEnd = Math.min(lookahead.length, pages.remainingCount);
+      pages.repetitionLevels.decodeValues(lookahead, 0, lookaheadEnd);
+    }
+  }
+
   /** Takes {@code count} entries from the lookahead; returns how many of them have values. */
   private int appendEntries(int count, int valueStart) {
     if (entryCount + count > values.length) {
@@ -142,19 +160,22 @@ final class LeafReader {
     }
     System.arraycopy(lookahead, lookaheadStart, repetitionLevels, entryCount, count);
     lookaheadStart += count;
+    boolean isWholeBatch = entryCount == 0 && lookaheadStart < lookaheadEnd;
     pages.remainingCount -= count;
     int valueCount = readDefinitionLevels(count);
     if (valueCount > 0) {
       ValueDecoder decoder = pages.getValueDecoder();
       decoder.decodeValues(values, valueStart, valueCount);
-      if (isBinary) {
+      if (isWholeBatch) {
+        bytes = decoder.bytes;
+      } else if (isBinary) {
         copyValues(decoder.bytes, valueStart, valueStart + valueCount);
       }
     }
     return valueCount;
   }
 
-  /** A batch of lists may span pages, so it holds its own copy of binary values. */
+  /** A row may span pages, so its batch holds its own copy of binary values. */
   private void copyValues(byte[] source, int start, int end) {
     for (int index = start; index < end; index++) {
       int length = DeltaPrefixDecoder.getLength(values[index]);

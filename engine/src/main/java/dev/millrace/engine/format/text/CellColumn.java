@@ -13,12 +13,17 @@ final class CellColumn extends TextColumn {
   private final TextRows rows;
   private final int index;
   private final boolean holdsText;
+
+  /** Whether the file is a W3C log, in which a hyphen stands for no value. */
+  private final boolean isHyphenNull;
+
   private final List<String> constants;
 
-  private CellColumn(Field field, TextRows rows, int index) {
+  private CellColumn(Field field, TextRows rows, int index, boolean isHyphenNull) {
     super(field.name());
     this.rows = rows;
     this.index = index;
+    this.isHyphenNull = isHyphenNull;
     constants = field.constants();
     holdsText =
         (field.kind() == Field.Kind.TEXT && field.constants().isEmpty())
@@ -28,11 +33,11 @@ final class CellColumn extends TextColumn {
 
   /** A cell holds a list or a record as JSON. */
   static BatchColumn bindField(Field field, TextRows rows, int index, Header header) {
-    var cell = new CellColumn(field, rows, index);
+    var cell = new CellColumn(field, rows, index, header.isDirective());
     if (field.kind().isNumeric() && header.decimalSeparator() != DecimalSeparator.POINT) {
       return new LocalizedNumberColumn(cell, header.decimalSeparator());
     }
-    return field.children().isEmpty() ? cell : new JsonColumn(field, cell);
+    return JsonColumn.parseIfNested(field, cell);
   }
 
   /** Text is null only in an empty, unquoted cell. Other types also have databases' spellings. */
@@ -42,7 +47,7 @@ final class CellColumn extends TextColumn {
       return rows.getBlock().isCellAbsent(row, index);
     }
     Text text = getText(row).trim();
-    return isNullSpelling(text)
+    return (isNullSpelling(text) || (isHyphenNull && text.contentEquals("-")))
         && (constants.isEmpty() || constants.stream().noneMatch(text.toString()::equalsIgnoreCase));
   }
 

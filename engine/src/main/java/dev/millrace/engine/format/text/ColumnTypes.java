@@ -60,6 +60,14 @@ final class ColumnTypes {
     numericColumnIndex = findNumericColumn(header);
   }
 
+  static boolean isNumber(String value) {
+    return NUMBER.matcher(value).matches();
+  }
+
+  static boolean isNumberOrTime(String value) {
+    return NUMBER_OR_TIME.matcher(value).matches();
+  }
+
   boolean isValidRecord(List<String> values) {
     if (values.size() != width) {
       return false;
@@ -70,7 +78,7 @@ final class ColumnTypes {
     }
     return numericColumnIndex < 0
         ? !rows.isEmpty() || width == 1
-        : NUMBER_OR_TIME.matcher(values.get(numericColumnIndex)).matches();
+        : isNumberOrTime(values.get(numericColumnIndex));
   }
 
   /** Columns without types admit nulls. */
@@ -121,9 +129,9 @@ final class ColumnTypes {
     for (int index = 0; index < width && bestCount < rows.size(); index++) {
       int count = 0;
       for (SampleRow row : rows) {
-        count += NUMBER_OR_TIME.matcher(row.values.get(index)).matches() ? 1 : 0;
+        count += isNumberOrTime(row.values.get(index)) ? 1 : 0;
       }
-      if (count > bestCount && !NUMBER_OR_TIME.matcher(header.values.get(index)).matches()) {
+      if (count > bestCount && !isNumberOrTime(header.values.get(index))) {
         bestIndex = index;
         bestCount = count;
       }
@@ -141,7 +149,7 @@ final class ColumnTypes {
           field.constants().isEmpty()
               || field.constants().stream().anyMatch(value::equalsIgnoreCase);
       case BYTES -> HEXADECIMAL.matcher(value).matches() && value.length() % 2 == 0;
-      case INT, LONG, FLOAT, DOUBLE, DECIMAL -> NUMBER.matcher(value).matches();
+      case INT, LONG, FLOAT, DOUBLE, DECIMAL -> isNumber(value);
       case BOOLEAN -> TextColumn.parseBoolean(value) != null;
       case INSTANT, DATE -> isTimestamp(value);
       case RECORD -> value.startsWith("{");

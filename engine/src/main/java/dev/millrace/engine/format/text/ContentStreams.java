@@ -14,18 +14,18 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import net.jpountz.lz4.LZ4FrameInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
-import org.apache.commons.compress.compressors.snappy.FramedSnappyCompressorInputStream;
 import org.apache.commons.io.input.ReaderInputStream;
 
 /** Converts a file's stored bytes to UTF-8 lines that end with LF. */
 final class ContentStreams {
   private static final int MAGIC_BYTES = 10;
+  private static final byte[] NULS = new byte[8192];
 
   private static final Map<Compression, Pattern> MAGIC_NUMBERS =
       Map.of(
@@ -114,14 +114,49 @@ final class ContentStreams {
     return prefix;
   }
 
+  /** Consumes the NULs that start {@code stream}, and returns their number. */
+  static long skipNuls(BufferedInputStream stream) throws IOException {
+    long nulCount = 0;
+    for (int length = 1; ; length = NULS.length) {
+      int mismatch = Arrays.mismatch(peekBytes(stream, length), NULS);
+      int count = mismatch < 0 ? length : mismatch;
+      stream.skipNBytes(count);
+      nulCount += count;
+      if (count < length) {
+        return nulCount;
+      }
+    }
+  }
+
+  /** Returns a stream of {@code nulCount} NULs and then {@code source}. */
+  static BufferedInputStream prependNuls(long nulCount, BufferedInputStream source) {
+    if (nulCount == 0) {
+      return source;
+    }
+    return wrapStream(
+        source,
+        new BulkReader() {
+          private long remainingCount = nulCount;
+
+          @Override
+          public int readBytes(byte[] bytes, int start, int length) throws IOException {
+            if (remainingCount == 0) {
+              return source.read(bytes, start, length);
+            }
+            int count = (int) Math.min(length, remainingCount);
+            Arrays.fill(bytes, start, start + count, (byte) 0);
+            remainingCount -= count;
+            return count;
+          }
+        });
+  }
+
   private static InputStream openFramesOrBlocks(Compression compression, BufferedInputStream stored)
       throws IOException {
     if (detectCompression(stored) != compression) {
       return new HadoopBlockStream(stored, compression);
     }
-    return compression == Compression.LZ4
-        ? new LZ4FrameInputStream(stored)
-        : new FramedSnappyCompressorInputStream(stored);
+    return new FrameStream(stored, compression);
   }
 
   private static BufferedInputStream translateErrors(

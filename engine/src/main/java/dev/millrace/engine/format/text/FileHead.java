@@ -12,6 +12,7 @@ import dev.millrace.storage.InputFile;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.Set;
 
@@ -49,11 +50,15 @@ final class FileHead {
     boolean isTranscoded = !options.settings().getEncoding().equals(UTF_8);
     isReadWhole = compression != Compression.NONE || isTranscoded;
     try {
+      Charset charset = options.settings().getEncoding();
+      byte[] encodedPrefix = peekBytes(content, TextFormatCheck.SAMPLE_BYTES);
       if (isTranscoded) {
-        content =
-            ContentStreams.transcodeStream(file.path(), options.settings().getEncoding(), content);
+        content = ContentStreams.transcodeStream(file.path(), charset, content);
       }
       TextFormatCheck.checkPrefix(path, peekBytes(content, TextFormatCheck.SAMPLE_BYTES));
+      if (isTranscoded) {
+        TextFormatCheck.checkEncodedPrefix(path, encodedPrefix, charset);
+      }
       layout = options.needsFirstLines() ? detectLayout(options) : options.getLineLayout();
     } catch (IOException e) {
       content.close();
@@ -66,7 +71,15 @@ final class FileHead {
     return hasCarriageReturnLines ? ContentStreams.replaceCarriageReturns(stream) : stream;
   }
 
+  /** The first rows start after any NULs, of which log rotation leaves more than memory holds. */
   private TextLayout detectLayout(TextOptions options) throws IOException {
+    long nulCount = ContentStreams.skipNuls(content);
+    TextLayout detected = detectLayoutAt(nulCount, options);
+    content = ContentStreams.prependNuls(nulCount, content);
+    return detected;
+  }
+
+  private TextLayout detectLayoutAt(long offset, TextOptions options) throws IOException {
     for (int length = SAMPLE_BYTES; length <= MAX_SAMPLE_BYTES; length *= 4) {
       byte[] prefix = peekBytes(content, length);
       int lineFeed = Bytes.findByte(prefix, 0, prefix.length, (byte) '\n');
@@ -84,7 +97,7 @@ final class FileHead {
       sample[prefix.length] = (byte) (isWholeFile ? '\n' : 0);
       int limit = Bytes.findAfterLastByte(sample, 0, sample.length, (byte) '\n');
       var rows = new FirstRows(sample, limit, isWholeFile || length == MAX_SAMPLE_BYTES);
-      TextLayout detected = new LayoutDetector(path, rows, options).detectLayout();
+      TextLayout detected = new LayoutDetector(path, rows, offset, options).detectLayout();
       if (detected != null || isWholeFile) {
         return detected == null ? options.getLineLayout() : detected;
       }
@@ -96,7 +109,7 @@ final class FileHead {
     if (options.declaresCsv()) {
       char delimiter = options.getCsvDelimiter();
       Quoting quoting = options.findQuoting().orElse(Quoting.DOUBLE);
-      return new TextLayout(Syntax.CSV, delimiter, delimiter, quoting, null, Set.of());
+      return new TextLayout(Syntax.CSV, delimiter, delimiter, quoting, null, Set.of(), 0);
     }
     return options.syntax() == Syntax.JSON ? TextLayout.forJson(Set.of()) : options.getLineLayout();
   }

@@ -60,7 +60,7 @@ final class FileState {
     requestedDialect = Dialect.ofLayout(layout);
     checksQuotes = layout.checksQuotes();
 
-    boolean hasColumns = layout.header() != null && layout.syntax() != Syntax.LINES;
+    boolean hasColumns = layout.isCsv() || layout.syntax() == Syntax.DELIMITED;
     namedDialect = hasColumns ? Dialect.ofLayout(layout) : Dialect.ofDelimited('\t');
   }
 
@@ -68,16 +68,19 @@ final class FileState {
   void checkCsvAllowed(char delimiter) {
     if (!layout.allowsAnyCsv()
         && (layout.syntax() == Syntax.LINES || delimiter != layout.delimiter())) {
-      failure =
-          StorageFailures.toTaskFailure(
-              new InvalidInputException(
-                  uri,
-                  ("the job parses it as CSV with the delimiter '%c', which its first rows do not show."
-                          + " Pass --input-format csv --delimiter '%<c', or --input-format text if there are no"
-                          + " line breaks inside quoted fields")
-                      .formatted(delimiter)));
+      throw failTask(
+          ("the job parses it as CSV with the delimiter '%c', which its first rows do not show."
+                  + " Pass --input-format csv --delimiter '%<c', or --input-format text if there are no"
+                  + " line breaks inside quoted fields")
+              .formatted(delimiter));
     }
     throwIfFailed();
+  }
+
+  /** Returns a failure that ends the task even if the job catches it. */
+  TaskFailure failTask(String problem) {
+    failure = StorageFailures.toTaskFailure(new InvalidInputException(uri, problem));
+    return failure;
   }
 
   void throwIfFailed() {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * A JSON value: a member of the current object, an element of the current array, or the content of
  * a cell. A string is read as its content, so {@code "12"} is also a number.
  */
-final class JsonColumn extends TextColumn {
+public final class JsonColumn extends TextColumn {
   private final List<JsonColumn> children;
   private final JsonMembers members;
 
@@ -47,6 +47,11 @@ final class JsonColumn extends TextColumn {
     this.members = new JsonMembers(children, Set.of());
     this.fallback = fallback;
     isTextField = field.kind() == Field.Kind.TEXT;
+  }
+
+  /** Returns {@code text}, or if {@code field} is a list or a record, the column of its JSON. */
+  public static BatchColumn parseIfNested(Field field, BatchColumn text) {
+    return field.children().isEmpty() ? text : new JsonColumn(field, text);
   }
 
   /** Sets the value to a result of {@link JsonObject#getValueRange}. */
@@ -147,8 +152,15 @@ final class JsonColumn extends TextColumn {
     return decimal.toPlainString();
   }
 
+  /** In place of text, a bare NaN is null: pandas holds a missing string so. */
   private long getRange(int row) {
-    return elementRanges == null ? range : elementRanges[row];
+    long valueRange = elementRanges == null ? range : elementRanges[row];
+    boolean isMissingText =
+        isTextField
+            && valueRange != ByteRange.ABSENT
+            && bytes[ByteRange.getStart(valueRange)] == 'N'
+            && bytes[ByteRange.getEnd(valueRange)] != '"';
+    return isMissingText ? ByteRange.ABSENT : valueRange;
   }
 
   private Text getFallbackText(int row) {

@@ -11,6 +11,7 @@ import dev.millrace.engine.program.TextLayout.Quoting;
 import dev.millrace.engine.program.TextLayout.RepeatedHeader;
 import dev.millrace.engine.table.ColumnNames;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Completes what the options say about a file's dialect from its first rows. */
@@ -30,20 +32,29 @@ final class LayoutDetector {
 
   private static final Pattern SEPARATOR_HINT =
       Pattern.compile("(?i)\"?sep=([\\x00-\\x7f&&[^\"\\r]])\"?[,;]*");
-  private static final Pattern COLUMN_NAME = Pattern.compile("(?s)|[^-+.\\d].*");
+
+  /** A name that starts like a number has a letter that neither exponents nor timestamps have. */
+  private static final Pattern COLUMN_NAME =
+      Pattern.compile("(?s)|[^-+.\\d].*|.*[\\p{L}_&&[^TZEe]].*");
+
   private static final Pattern JSON_START = Pattern.compile("\\s*(\\{|\\[\\s*(\\{|$))");
   private static final Pattern DELIMITING_COMMA = Pattern.compile("(?<!\\d),(?! )|,(?![\\d ])");
 
   private final String path;
   private final FirstRows sample;
+  private final long sampleOffset;
   private final TextOptions options;
   private final Set<String> requestedNames;
   private boolean isCsv;
   private String delimiters;
 
-  LayoutDetector(String path, FirstRows sample, TextOptions options) {
+  /**
+   * @param sampleOffset the number of NULs that precede {@code sample} in the file
+   */
+  LayoutDetector(String path, FirstRows sample, long sampleOffset, TextOptions options) {
     this.path = path;
     this.sample = sample;
+    this.sampleOffset = sampleOffset;
     this.options = options;
     isCsv = options.declaresCsv();
     delimiters =
@@ -121,7 +132,22 @@ final class LayoutDetector {
       return options.getLineLayout();
     }
     return new TextLayout(
-        Syntax.CSV, delimiter, options.getCsvDelimiter(), quoting, null, Set.of());
+        Syntax.CSV,
+        delimiter,
+        options.getCsvDelimiter(),
+        quoting,
+        null,
+        Set.of(),
+        isCsv ? 0 : findCommonWidth(rows));
+  }
+
+  /** Returns the least of the most frequent widths. */
+  private static int findCommonWidth(List<SampleRow> rows) {
+    List<Integer> widths = rows.stream().map(SampleRow::getWidth).toList();
+    return Collections.max(
+        widths,
+        Comparator.<Integer>comparingInt(width -> Collections.frequency(widths, width))
+            .thenComparing(Comparator.reverseOrder()));
   }
 
   private static long countSplitRows(List<SampleRow> rows) {
@@ -140,6 +166,9 @@ final class LayoutDetector {
    * Prose, logs and code have commas too, but in rows of unequal widths, before a space or an LF.
    */
   private static boolean isCsvTable(List<SampleRow> rows) {
+    if (rows.stream().allMatch(MultiLineRecords::hasInnerRecord)) {
+      return false; // Only the joined lines themselves would suggest joining them.
+    }
     if (rows.size() > 1 && rows.stream().mapToInt(SampleRow::getWidth).distinct().count() == 1) {
       return rows.getFirst().getWidth() > 1;
     }
@@ -149,7 +178,7 @@ final class LayoutDetector {
   }
 
   /** Returns the offset of the header, which is one of {@code lineStarts}. */
-  private int findHeader(List<Integer> lineStarts) {
+  private int findHeader(List<Integer> lineStarts) throws InvalidInputException {
     for (int start : lineStarts) {
       if (isDirective(start)) {
         return start;
@@ -174,9 +203,10 @@ final class LayoutDetector {
   }
 
   /** A title has at most half as many values as the header. A pandas index has no name. */
-  private int findRowBelowTitle(List<Integer> lineStarts) {
+  private int findRowBelowTitle(List<Integer> lineStarts) throws InvalidInputException {
     int firstStart = lineStarts.getFirst();
     int titleWidth = 1;
+    int ambiguousStart = -1;
     for (int start : lineStarts) {
       SampleRow row = titleWidth > MAX_TITLE_WIDTH ? null : parseRow(start);
       if (row == null
@@ -186,13 +216,20 @@ final class LayoutDetector {
       if (start > firstStart
           && row.countValues() >= 2 * titleWidth
           && !row.values.getFirst().startsWith("# ")
-          && row.values.stream().allMatch(COLUMN_NAME.asMatchPredicate())
+          && COLUMN_NAME.matcher(row.values.getFirst()).matches()
           && hasWidthOfNextRows(row, SAMPLE_ROW_COUNT)) {
-        return start;
+        if (row.values.stream().allMatch(COLUMN_NAME.asMatchPredicate())) {
+          return start;
+        }
+        // A record, or the header of a pivot table, whose names are years or dates.
+        ambiguousStart = start;
       }
       if (!row.isComment() || hasWidthOfNextRows(row, 1)) {
         titleWidth = Math.max(titleWidth, row.countValues());
       }
+    }
+    if (ambiguousStart >= 0) {
+      throw createAmbiguousHeaderError(ambiguousStart);
     }
     return firstStart;
   }
@@ -212,6 +249,9 @@ final class LayoutDetector {
     List<SampleRow> titleRows = title.parseRows(0, delimiter, quoting, width, Integer.MAX_VALUE);
     if (!isDirective(start) && options.findValue(InputOption.HEADER_LINE).isEmpty()) {
       checkTitle(titleRows, start, header, types);
+      if (title.streamLineStarts(0).anyMatch(lineStart -> startsTable(title, lineStart, header))) {
+        throw createAmbiguousHeaderError(start);
+      }
     }
     boolean hasCrLf = sample.bytes()[header.nextStart - 2] == '\r';
     DecimalSeparator separator =
@@ -228,7 +268,7 @@ final class LayoutDetector {
         new TextLayout.Header(
             header.line,
             header.values,
-            header.nextStart,
+            sampleOffset + header.nextStart,
             titleLines,
             titleRows.stream()
                 .filter(row -> !mayBeRecord(row, types))
@@ -244,7 +284,8 @@ final class LayoutDetector {
             types.isEmptyLineNull(),
             isDirective(start),
             types.numericColumnIndex),
-        Set.of());
+        Set.of(),
+        isQuoted && !isCsv && !header.hasQuotedField ? width : 0);
   }
 
   /** Fails if a line above the header at {@code start} may be a record, or the real header. */
@@ -258,13 +299,49 @@ final class LayoutDetector {
           (!isGap && row.nextStart < start && header.values.containsAll(row.values))
               || (needsGap && row.nextStart == start && !isGap);
       if (mayBeHeader || mayBeRecord(row, types)) {
-        throw new InvalidInputException(
-            path,
-            ("line %d looks like the header, but a line above it may be a record, the header or a"
-                    + " title. Pass --header-line N; the lines above line N are then skipped")
-                .formatted(Bytes.countByte(sample.bytes(), 0, start, (byte) '\n') + 1));
+        throw createAmbiguousHeaderError(start);
       }
     }
+  }
+
+  /**
+   * Returns whether a line of {@code title} is the header of an earlier table, which may have other
+   * columns than {@code header}. One shared name alone is no evidence: "Campaign,Summer" is a
+   * title.
+   */
+  private boolean startsTable(FirstRows title, int lineStart, SampleRow header) {
+    SampleRow first = parseRow(lineStart);
+    if (first == null || first.isComment() || first.countValues() < 2) {
+      return false;
+    }
+    List<SampleRow> rows =
+        title
+            .parseRows(first.nextStart, first.delimiter, Quoting.DOUBLE, 0, SAMPLE_ROW_COUNT)
+            .stream()
+            .filter(row -> row.getWidth() == first.getWidth() && row.countValues() > 1)
+            .toList();
+    List<String> names = first.listNames();
+    long sharedNameCount =
+        header.listNames().stream().filter(name -> !name.isEmpty() && names.contains(name)).count();
+    if (sharedNameCount > 1) {
+      return !rows.isEmpty();
+    }
+    return (sharedNameCount == 1 || requestedNames.isEmpty())
+        && rows.size() > 1
+        && (first.countValues() > MAX_TITLE_WIDTH
+            || IntStream.range(0, first.getWidth())
+                .anyMatch(
+                    index ->
+                        rows.stream()
+                            .allMatch(row -> ColumnTypes.isNumber(row.values.get(index)))));
+  }
+
+  private InvalidInputException createAmbiguousHeaderError(int start) {
+    return new InvalidInputException(
+        path,
+        ("line %d looks like the header, but a line above it may be a record, the header or a"
+                + " title. Pass --header-line N; the lines above line N are then skipped")
+            .formatted(Bytes.countByte(sample.bytes(), 0, start, (byte) '\n') + 1));
   }
 
   private boolean mayBeRecord(SampleRow titleRow, ColumnTypes types) {

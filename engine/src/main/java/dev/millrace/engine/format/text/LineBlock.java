@@ -5,6 +5,7 @@ import dev.millrace.api.Text;
 import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
+import dev.millrace.api.internal.ConcatenatedJsonException;
 import dev.millrace.api.internal.CsvParser;
 import dev.millrace.api.internal.DelimitedFields;
 import dev.millrace.api.internal.JsonObject;
@@ -208,9 +209,16 @@ public final class LineBlock {
 
   JsonObject parseJson(int firstSeparator, int end) {
     int start = positions[firstSeparator] + 1;
-    return dialect == Dialect.JSON
-        ? JsonObject.parseIndexedLine(bytes, start, end, positions, firstSeparator + 1)
-        : JsonObject.parse(bytes, start, end);
+    try {
+      return dialect == Dialect.JSON
+          ? JsonObject.parseIndexedLine(bytes, start, end, positions, firstSeparator + 1)
+          : JsonObject.parse(bytes, start, end);
+    } catch (ConcatenatedJsonException _) {
+      // As one bad record, any number of records could be skipped.
+      throw file.failTask(
+          "the line at offset %d holds several JSON objects; put a line feed after each, for example with jq -c ."
+              .formatted(baseOffset + start));
+    }
   }
 
   int scanFieldCount(int start, int end, char delimiter) {

@@ -6,6 +6,7 @@ import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.CsvParser;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputTally;
+import dev.millrace.engine.program.Syntax;
 import dev.millrace.engine.program.TextLayout;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,6 +33,10 @@ final class LineChunker {
    */
   record Limits(int chunkBytes, int maxLineBytes) {}
 
+  private interface LineCheck {
+    void checkLine(long offset, long nextLineOffset) throws IOException;
+  }
+
   private final InputStream stream;
   private final String path;
   private final long rangeStart;
@@ -42,6 +47,9 @@ final class LineChunker {
   private final InputTally tally;
   private final List<CsvParser> undeclaredParsers =
       List.of(new CsvParser(','), new CsvParser(';'), new CsvParser(',', true, 0));
+  private final List<CsvParser> undeclaredTsvParsers =
+      List.of(new CsvParser('\t'), new CsvParser('\t', true, 0));
+  private final boolean checksTsvRecords;
 
   // buffer[position, limit) was read but not handed out, and buffer[0] is at bufferOffset.
   private byte[] buffer = new byte[0];
@@ -52,8 +60,13 @@ final class LineChunker {
   private boolean bufferReusable;
   private boolean endOfStream;
 
+  // The offsets between which skipHole last dropped NULs.
+  private long holeStart = -1;
+  private long holeEnd = -1;
+
   /**
    * @param stream positioned at {@link #getStreamOffset getStreamOffset(rangeStart)}
+   * @param mayHaveQuotedTsv see {@link TextOptions#mayHaveQuotedTsv}
    */
   LineChunker(
       InputStream stream,
@@ -61,6 +74,7 @@ final class LineChunker {
       long rangeStart,
       long rangeEnd,
       TextLayout layout,
+      boolean mayHaveQuotedTsv,
       InputTally tally,
       Limits limits)
       throws IOException {
@@ -72,6 +86,7 @@ final class LineChunker {
     this.layout = layout;
     csvParser = layout.isCsv() ? layout.createCsvParser(layout.delimiter()) : null;
     this.tally = tally;
+    checksTsvRecords = mayHaveQuotedTsv && layout.syntax() == Syntax.LINES;
     bufferOffset = getStreamOffset(rangeStart);
     skipPrecedingLine();
   }
@@ -89,7 +104,7 @@ final class LineChunker {
   boolean skipCsvRecords(long offset) throws IOException {
     CsvParser parser = Objects.requireNonNull(csvParser);
     boolean isAtRecord = rangeStart == layout.getDataOffset();
-    while ((!isAtRecord || getOffset(position) < offset) && bufferOwnedLine()) {
+    while ((!isAtRecord || getLineOffset() < offset) && bufferOwnedLine()) {
       long next = findNextRecord(parser, getOffset(position), !isAtRecord);
       if (next < 0) {
         isAtRecord = true;
@@ -114,7 +129,10 @@ final class LineChunker {
         && layout.quoting() == TextLayout.Quoting.UNKNOWN
         && !PlainLines.isTsvOrJson(
             buffer, position, Math.min(end, position + PlainLines.SAMPLE_BYTES))) {
-      end = checkNoMultiLineRecord(end);
+      end = checkNoMultiLineRecord(end, ",;", this::checkSingleLineRecord);
+    }
+    if (checksTsvRecords && Bytes.containsByte(buffer, position, end, QUOTE)) {
+      end = checkNoMultiLineRecord(end, "\t", this::checkSingleLineTsvRecord);
     }
 
     var chunk = new InputChunk(buffer, position, end, path, getOffset(position), layout, tally);
@@ -129,7 +147,12 @@ final class LineChunker {
   }
 
   private boolean bufferOwnedLine() throws IOException {
-    return getOffset(position) < rangeEnd && bufferWholeLine();
+    return getLineOffset() < rangeEnd && bufferWholeLine();
+  }
+
+  /** Returns the offset that decides which range owns the line at {@code position}. */
+  private long getLineOffset() {
+    return getOffset(position) == holeEnd ? holeStart : getOffset(position);
   }
 
   /** Stops at the end of the range, so a line that spans many ranges is not scanned by each. */
@@ -173,9 +196,11 @@ final class LineChunker {
 
   /** Drops all but one NUL that start a line. Log rotation leaves more than a line may hold. */
   private void skipHole() {
+    holeStart = getLineOffset();
     while (position + 1 < limit && buffer[position] == 0 && buffer[position + 1] == 0) {
       position++;
     }
+    holeEnd = getOffset(position);
   }
 
   /** Returns the index after the last buffered line that is complete and owned. */
@@ -211,11 +236,11 @@ final class LineChunker {
   }
 
   /**
-   * Fails if a line before index {@code end} starts a CSV record of several lines. Skipping that
-   * line would leave the others as records. Returns {@code end}, which moves if the buffer is
-   * refilled.
+   * Fails if a line before index {@code end} starts a record of several lines. Skipping that line
+   * would leave the others as records. Returns {@code end}, which moves if the buffer is refilled.
    */
-  private int checkNoMultiLineRecord(int end) throws IOException {
+  private int checkNoMultiLineRecord(int end, String delimiters, LineCheck check)
+      throws IOException {
     long endOffset = getOffset(end);
     int quote = Bytes.findByte(buffer, position, end, QUOTE);
     while (quote < end) {
@@ -223,9 +248,16 @@ final class LineChunker {
       long nextOffset = getOffset(lineFeed + 1);
       // The last quote of a line that ends inside a field opens that field, or is escaped.
       int beforeLastQuote = Bytes.findAfterLastByte(buffer, quote, lineFeed, QUOTE) - 2;
-      if (beforeLastQuote < position || "\n,;\"\\".indexOf(buffer[beforeLastQuote]) >= 0) {
-        checkSingleLineRecord(
-            getOffset(Bytes.findAfterLastByte(buffer, position, quote, LINE_FEED)), nextOffset);
+      int lineStart = Bytes.findAfterLastByte(buffer, position, quote, LINE_FEED);
+      int textStart = RecordFilter.skipNonText(buffer, lineStart);
+      while (beforeLastQuote >= textStart && buffer[beforeLastQuote] == ' ') {
+        beforeLastQuote--;
+      }
+      if (beforeLastQuote < textStart
+          || buffer[beforeLastQuote] == QUOTE
+          || buffer[beforeLastQuote] == '\\'
+          || delimiters.indexOf(buffer[beforeLastQuote]) >= 0) {
+        check.checkLine(getOffset(lineStart), nextOffset);
       }
       end = getIndex(endOffset);
       quote = Bytes.findByte(buffer, getIndex(nextOffset), end, QUOTE);
@@ -233,23 +265,56 @@ final class LineChunker {
     return end;
   }
 
-  /** Quotations in prose have a space after the comma, or are the only value. */
   private void checkSingleLineRecord(long offset, long nextLineOffset) throws IOException {
     for (CsvParser parser : undeclaredParsers) {
       long nextOffset = findNextRecord(parser, offset, false);
-      if (nextOffset > nextLineOffset) {
-        int start = RecordFilter.skipNonText(buffer, getIndex(offset));
-        int end = RecordFilter.removeCarriageReturn(buffer, start, getIndex(nextOffset) - 1);
-        var row = SampleRow.parseRow(buffer, start, end, parser);
-        if (row.countValues() > 1 && row.paddedFieldCount == 0) {
+      if (nextOffset > nextLineOffset
+          && !MultiLineRecords.isProse(parseRow(parser, offset, nextOffset))) {
+        throw new InvalidInputException(
+            path,
+            "the line at offset %d starts a CSV record with line breaks inside quoted fields, but the first rows are not CSV. %s"
+                .formatted(offset, MultiLineRecords.FORMAT_ADVICE));
+      }
+    }
+  }
+
+  /** Fails if lines that lack fields together have as many as the next record. */
+  private void checkSingleLineTsvRecord(long offset, long nextLineOffset) throws IOException {
+    for (CsvParser parser : undeclaredTsvParsers) {
+      long nextOffset = findNextRecord(parser, offset, false);
+      SampleRow row = nextOffset > nextLineOffset ? parseRow(parser, offset, nextOffset) : null;
+      if (row != null && MultiLineRecords.hasIncompleteEnd(row)) {
+        SampleRow next = readRow(parser, nextOffset);
+        if (next == null
+            ? MultiLineRecords.hasUnequalLines(row)
+            : next.getWidth() == row.getWidth()) {
           throw new InvalidInputException(
               path,
-              ("the line at offset %d starts a CSV record with line breaks inside quoted fields, but the first rows are not CSV."
-                      + " Pass --input-format csv, or --input-format text to read each line as a record")
-                  .formatted(offset));
+              "the line at offset %d starts a TSV record with line breaks inside quoted fields. %s"
+                  .formatted(offset, MultiLineRecords.QUOTING_ADVICE));
         }
       }
     }
+  }
+
+  /**
+   * Returns the record at {@code offset}, or null if it is absent, empty, malformed or too long.
+   */
+  private @Nullable SampleRow readRow(CsvParser parser, long offset) throws IOException {
+    while (getIndex(offset) == findWholeLinesEnd()) {
+      if (endOfStream || limit - getIndex(offset) > limits.maxLineBytes()) {
+        return null;
+      }
+      refillBuffer(limit - getIndex(offset) + 1);
+    }
+    SampleRow row = parseRow(parser, offset, findNextRecord(parser, offset, false));
+    return row.line.length == 0 || row.isMalformed ? null : row;
+  }
+
+  private SampleRow parseRow(CsvParser parser, long offset, long nextOffset) {
+    int start = RecordFilter.skipNonText(buffer, getIndex(offset));
+    int end = RecordFilter.removeCarriageReturn(buffer, start, getIndex(nextOffset) - 1);
+    return SampleRow.parseRow(buffer, start, end, parser);
   }
 
   /**

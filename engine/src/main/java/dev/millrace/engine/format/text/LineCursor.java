@@ -56,6 +56,7 @@ public final class LineCursor {
       SkipReason reason =
           hasText ? filter.findSkipReason(chunk, start, end) : SkipReason.EMPTY_LINE;
       if (reason == null && !isVerbatim) {
+        filter.checkNotSeparateRecords(chunk, start, end);
         filter.checkNotFragment(chunk, start, end);
       }
       boolean isBlank = reason == SkipReason.EMPTY_LINE || reason == SkipReason.BLANK_ROW;

@@ -2,12 +2,15 @@ package dev.millrace.engine.format.text;
 
 import static dev.millrace.engine.format.text.ContentStreams.peekBytes;
 
+import dev.millrace.api.internal.Bytes;
 import dev.millrace.engine.input.RangeSource;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputTally;
 import dev.millrace.engine.program.InputTally.SkipReason;
 import dev.millrace.engine.program.TextLayout;
+import dev.millrace.storage.Compression;
 import dev.millrace.storage.FileRange;
+import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.PinnedFile;
 import dev.millrace.storage.Storage;
@@ -35,6 +38,7 @@ public final class RangeReader implements RangeSource<InputChunk> {
   private final PinnedFile file;
   private final LineChunker.Limits limits;
   private final InputTally tally;
+  private final boolean mayHaveQuotedTsv;
   private TextLayout layout;
 
   private @Nullable StoredBytes stored;
@@ -58,6 +62,7 @@ public final class RangeReader implements RangeSource<InputChunk> {
     this.range = range;
     this.limits = limits;
     this.tally = tally;
+    mayHaveQuotedTsv = options.mayHaveQuotedTsv();
     file = storage.openPinnedFile(range.file());
     layout = options.getLineLayout();
     try {
@@ -66,6 +71,32 @@ public final class RangeReader implements RangeSource<InputChunk> {
       content.close();
       throw e;
     }
+  }
+
+  /**
+   * Returns an offset in the range that owns the record at {@code recordOffset} of a UTF-8 file: 0
+   * if the file is compressed, or else the start of the record's line, which NULs may precede.
+   */
+  public static long findOwnedOffset(Storage storage, InputFile input, long recordOffset)
+      throws IOException {
+    PinnedFile file = storage.openPinnedFile(input);
+    try (var head = new BufferedInputStream(new StoredBytes(file, input.length(), 0, 0))) {
+      if (input.getCompression() != Compression.NONE
+          || ContentStreams.detectCompression(head) != Compression.NONE) {
+        return 0;
+      }
+    }
+    for (long end = recordOffset; end > 0; end -= INITIAL_LOOKBEHIND_BYTES) {
+      long start = Math.max(0, end - INITIAL_LOOKBEHIND_BYTES);
+      try (InputStream stream = file.openRanges(List.of(new FileRange(start, end - start)))) {
+        byte[] bytes = stream.readAllBytes();
+        int lineStart = Bytes.findAfterLastByte(bytes, 0, bytes.length, (byte) '\n');
+        if (lineStart > 0) {
+          return start + lineStart;
+        }
+      }
+    }
+    return 0;
   }
 
   TextLayout getLayout() {
@@ -187,7 +218,14 @@ public final class RangeReader implements RangeSource<InputChunk> {
   private LineChunker createChunker(InputStream stream, long startOffset, long endOffset)
       throws IOException {
     return new LineChunker(
-        stream, range.file().path().toString(), startOffset, endOffset, layout, tally, limits);
+        stream,
+        range.file().path().toString(),
+        startOffset,
+        endOffset,
+        layout,
+        mayHaveQuotedTsv,
+        tally,
+        limits);
   }
 
   private long getEndOffset() {

@@ -28,8 +28,11 @@ public final class RecordFilter {
   private static final String HEADER_OR_RECORD =
       "equals the header, but is also a valid record; pass --repeated-header skip or keep";
   private static final String FRAGMENT =
-      "starts or ends inside a quoted field, unlike the first rows; pass --quoting double or"
-          + " backslash to join such lines, or --quoting none to read each as a record";
+      "starts or ends inside a quoted field, unlike the first rows. "
+          + MultiLineRecords.QUOTING_ADVICE;
+  private static final String FIELD_OR_RECORDS =
+      "has a quote that a later line closes, and the first rows do not show whether those lines are"
+          + " separate records or have line breaks inside quoted fields. ";
 
   /** The column whose number shows at once that a line is no header, or -1. */
   final int numericColumnIndex;
@@ -113,7 +116,7 @@ public final class RecordFilter {
             && (header == null
                 || (first != delimiter
                     && (repeatedLengthMask & (1L << (end - start))) == 0
-                    && (numericColumnIndex < 0 || isDigit(getFirstValueByte(bytes, fieldStart)))));
+                    && (numericColumnIndex < 0 || isNumber(bytes, fieldStart, end))));
     return isOrdinary
         || (skipNonText(bytes, start) == start
             && findSkipReason(chunk, start, removeCarriageReturn(bytes, start, lineFeed)) == null);
@@ -185,18 +188,54 @@ public final class RecordFilter {
     }
   }
 
-  /** Returns whether a field begins with a digit, after a quote or a sign. */
+  /** Fails at a record of several lines that only a guessed quoting joins. */
+  void checkNotSeparateRecords(InputChunk chunk, int start, int end) {
+    if (MultiLineRecords.mayBeSeparateRecords(layout, chunk.bytes(), start, end)) {
+      throw createFailure(
+          chunk,
+          start,
+          FIELD_OR_RECORDS
+              + (header == null
+                  ? MultiLineRecords.FORMAT_ADVICE
+                  : MultiLineRecords.QUOTING_ADVICE));
+    }
+  }
+
   private boolean hasNumber(byte[] bytes, int start, int end) {
-    for (int index = start; index < end; index++) {
-      byte value = bytes[index];
-      if (isDigit(value)) {
-        return true;
-      }
-      if (value != '"' && value != ' ' && value != '-') {
-        index = Bytes.findByte(bytes, index, end, (byte) delimiter);
+    while (start < end && !isNumber(bytes, start, end)) {
+      start = Bytes.findByte(bytes, start, end, (byte) delimiter) + 1;
+    }
+    return start < end;
+  }
+
+  /**
+   * Returns whether the field at {@code start} begins with a digit, after a quote or a sign, and
+   * has no letters but those of exponents and timestamps, unlike the name {@code 7d_clicks}.
+   */
+  private boolean isNumber(byte[] bytes, int start, int lineEnd) {
+    while (start < lineEnd && !isDigit(bytes[start]) && "\" -".indexOf(bytes[start]) >= 0) {
+      start++;
+    }
+    if (start == lineEnd || !isDigit(bytes[start])) {
+      return false;
+    }
+    int end = Bytes.findByte(bytes, start, lineEnd, (byte) delimiter);
+    for (int wordStart = start; wordStart < end; wordStart += Long.BYTES) {
+      long word = Bytes.readPaddedWord(bytes, wordStart);
+      // Marks the bytes from 0x40 on.
+      for (long letters = (word | (word << 1)) & Bytes.HIGH_BITS;
+          letters != 0;
+          letters &= letters - 1) {
+        int index = wordStart + Bytes.getMatchIndex(letters);
+        if (index >= end) {
+          return true;
+        }
+        if (bytes[index] != 'T' && bytes[index] != 'Z' && (bytes[index] | 0x20) != 'e') {
+          return false;
+        }
       }
     }
-    return false;
+    return true;
   }
 
   private static byte getFirstValueByte(byte[] bytes, int fieldStart) {

@@ -57,6 +57,11 @@ public record TextOptions(
     return hasHeader() || declaresCsv() || (syntax == null && findQuoting().isEmpty());
   }
 
+  /** Returns whether a Java or Python job leaves it open if the fields of TSV are quoted. */
+  boolean mayHaveQuotedTsv() {
+    return !isVerbatim && findQuoting().isEmpty();
+  }
+
   /** Returns the layout of a file that has no header and is not CSV. */
   TextLayout getLineLayout() {
     return TextLayout.forLines(

@@ -109,7 +109,9 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
             ? List.of()
             : new ColumnNames(file, header.names(), true)
                 .bindColumns(
-                    fields, (field, index) -> CellColumn.bindField(field, this, index, header)),
+                    fields,
+                    (field, index) -> CellColumn.bindField(field, this, index, header),
+                    JsonColumn::parseIfNested),
         null);
   }
 

@@ -14,11 +14,13 @@ import dev.millrace.api.Max;
 import dev.millrace.api.Output;
 import dev.millrace.api.Sum;
 import dev.millrace.api.Text;
+import dev.millrace.api.internal.ByteRange;
 import dev.millrace.engine.codec.TableSink;
 import dev.millrace.engine.codec.TypeResolver;
 import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.format.parquet.FixtureRows.Row;
 import dev.millrace.engine.format.parquet.ParquetFixture;
+import dev.millrace.engine.format.parquet.ParquetReader;
 import dev.millrace.engine.javajob.JavaProgramLoader;
 import dev.millrace.engine.output.OutputCompression;
 import dev.millrace.engine.program.JobProgram;
@@ -26,6 +28,10 @@ import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.sequential.SequentialRunner;
+import dev.millrace.engine.table.BatchColumn;
+import dev.millrace.engine.table.Field;
+import dev.millrace.engine.table.Projection;
+import dev.millrace.engine.table.RowBatch;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
 import dev.millrace.storage.InputSplit;
@@ -43,6 +49,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
@@ -187,6 +194,63 @@ final class TaskOutputTest {
         .hasSameBinaryContentAs(file);
   }
 
+  record Tags(float weight, List<String> tags) {}
+
+  static final class GenerateTags implements Mapper<Line, Void, Tags> {
+    @Override
+    public void map(Line line, Emitter<Void, Tags> output) {
+      output.emit(null, new Tags(0.1f, createTags(line.getText().parseInt())));
+    }
+
+    static List<String> createTags(int count) {
+      return IntStream.range(0, count).mapToObj(index -> "t" + (count + index) % 10).toList();
+    }
+  }
+
+  @Test
+  void parquetBatchHoldsFewListElementsOrOneRow() throws IOException {
+    String input = "30000\n0\n3\n8192\n" + "700\n".repeat(100);
+    var element = Field.of("tags", Field.Kind.TEXT);
+    List<List<String>> rows = new ArrayList<>();
+    try (var reader =
+        openTags(input, new Field("tags", Field.Kind.LIST, false, List.of(element)))) {
+      for (RowBatch batch = reader.readNext(); batch != null; batch = reader.readNext()) {
+        BatchColumn lists = batch.getRecordColumn().getChild(0);
+        for (int row = 0; row < batch.getRowCount(); row++) {
+          long range = lists.getElementRange(row);
+          assertThat(ByteRange.getEnd(range)).isLessThanOrEqualTo(row == 0 ? 30_000 : 8192);
+          rows.add(
+              IntStream.range(ByteRange.getStart(range), ByteRange.getEnd(range))
+                  .mapToObj(lists.getChild(0)::getString)
+                  .toList());
+        }
+      }
+    }
+    assertThat(rows)
+        .isEqualTo(
+            input.lines().map(count -> GenerateTags.createTags(Integer.parseInt(count))).toList());
+  }
+
+  @Test
+  void parquetFloatIsTheDoubleOfItsShortestDecimal() throws IOException {
+    try (var reader = openTags("0", Field.of("weight", Field.Kind.DOUBLE))) {
+      BatchColumn column = Objects.requireNonNull(reader.readNext()).getRecordColumn().getChild(0);
+      assertThat(column.getDouble(0)).isEqualTo(0.1);
+      assertThat(column.getObject(0)).isEqualTo(0.1);
+      assertThat(column.getFloat(0)).isEqualTo(0.1f);
+    }
+  }
+
+  private ParquetReader openTags(String input, Field field) throws IOException {
+    Path output = runJob(GenerateTags.class, 0, createOptions(OutputFormat.PARQUET), input);
+    InputFile file =
+        InputManifest.pinInputs(storage, List.of(StoragePath.of(output))).files().getFirst();
+    return ParquetReader.open(
+        storage,
+        new InputSplit.Range(file, 0, file.length()),
+        new Projection(List.of(field), false));
+  }
+
   @Test
   void decimalHasItsDeclaredPrecisionAndScale() throws Exception {
     Path output = runJob(WritePrices.class, 0, createOptions(OutputFormat.PARQUET), "0\n-0.990");
@@ -320,16 +384,24 @@ final class TaskOutputTest {
             GenerateEvents.class,
             0,
             createOptions(OutputFormat.PARQUET, "KEY"),
-            "../../x\t1\na=b:50% é\t1\n\t1\n..\t1\n__HIVE_DEFAULT_PARTITION__\t1");
+            "../../x\t1\na=b:50% é\t1\n..\t1\n__HIVE_DEFAULT_PARTITION__\t1");
     assertThat(listFiles(output))
         .containsExactly(
             "KEY=%5F_HIVE_DEFAULT_PARTITION__/part-00000.parquet",
             "KEY=..%2F..%2Fx/part-00000.parquet",
             "KEY=../part-00000.parquet",
-            "KEY=__HIVE_DEFAULT_PARTITION__/part-00000.parquet",
             "KEY=a%3Db%3A50%25 é/part-00000.parquet");
     assertThat(queryRows("SELECT key FROM '" + output + "/*/*.parquet'"))
         .contains("../../x", "..", "a=b:50% é");
+  }
+
+  @Test
+  void onlyANullGoesToTheDefaultPartition() throws IOException {
+    OutputOptions options = createOptions(OutputFormat.PARQUET, "note");
+    assertThat(listFiles(runJob(WriteValues.class, 1, options, "null")))
+        .containsExactly("note=__HIVE_DEFAULT_PARTITION__/part-00000.parquet");
+    assertThatThrownBy(() -> runJob(WriteValues.class, 1, options, "empty"))
+        .hasMessageContainingAll("--partition-by note", "empty text");
   }
 
   /** The rows exceed the buffer many times over, so each file is assembled from spills. */

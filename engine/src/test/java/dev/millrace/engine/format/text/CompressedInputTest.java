@@ -87,6 +87,12 @@ class CompressedInputTest {
   }
 
   @Test
+  void fileWithoutBytesIsTruncated() throws IOException {
+    assertRefused(new byte[0]);
+    assertThat(readContent(compress(""))).isEmpty();
+  }
+
+  @Test
   void trailingBytesFail() throws IOException {
     for (String garbage : List.of("x", "plain text\n", "\0\0\0\0\0\0\0\0x")) {
       assertRefused(concatenate(compress("a\n"), garbage.getBytes(UTF_8)));

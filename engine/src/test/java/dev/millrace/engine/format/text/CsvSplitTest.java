@@ -96,6 +96,23 @@ class CsvSplitTest {
     }
   }
 
+  @Test
+  void recordAfterNulsIsReadOnceAtEverySplitSize() throws IOException {
+    for (int trial = 0; trial < 300; trial++) {
+      List<String> records = new ArrayList<>();
+      var content = new StringBuilder();
+      boolean hasHeader = random.nextBoolean();
+      content.append(hasHeader ? "\0".repeat(8 * random.nextInt(900)) + HEADER : "");
+      for (int index = 0; index < 6; index++) {
+        records.add(index + (random.nextBoolean() ? ",b,c" : ",\"b\nb\",c"));
+        content.append("\0".repeat(8 * random.nextInt(900))).append(records.getLast()).append('\n');
+      }
+      InputFile file = writeFile(content.toString());
+      assertThat(readRecords(file, random.nextInt(500, 5000), random.nextInt(1, 4000), hasHeader))
+          .isEqualTo(records);
+    }
+  }
+
   private String generateField() {
     String value = generateText(FRAGMENTS, 5);
     return value.matches("x*") && random.nextBoolean()

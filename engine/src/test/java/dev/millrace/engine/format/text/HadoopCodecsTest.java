@@ -6,14 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.storage.InputFile;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
 import org.apache.commons.compress.compressors.gzip.GzipParameters;
 import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorOutputStream;
@@ -47,7 +51,8 @@ class HadoopCodecsTest {
   @ValueSource(strings = {"a.snappy", "a.lz4", "a.deflate"})
   void refusesATruncatedOrUnnamedFile(String name) throws IOException {
     byte[] content = compress(name, "campaign0\t0\n".repeat(3));
-    for (int length = 1; length < content.length; length++) {
+    assertThat(readLines(name, compress(name, ""))).isEmpty();
+    for (int length = 0; length < content.length; length++) {
       byte[] prefix = Arrays.copyOf(content, length);
       assertThatThrownBy(() -> readLines(name, prefix), "length %d", length)
           .hasFieldOrPropertyWithValue("kind", TaskFailure.Kind.INVALID_JOB);
@@ -65,6 +70,48 @@ class HadoopCodecsTest {
     }
     assertThat(readLines("a.snappy", snappy.toByteArray())).containsExactly("a", "b");
     assertThat(readLines("a.lz4", lz4.toByteArray())).containsExactly("a", "b");
+  }
+
+  @Test
+  void emptySnappyChunkDoesNotEndTheFile() throws IOException {
+    var content = new ByteArrayOutputStream();
+    writeText(new SnappyFramedOutputStream(content), "a\n");
+    content.write(HexFormat.of().parseHex("01040000d8ea82a2".repeat(2) + "00050000d8ea82a200"));
+    writeText(new SnappyFramedOutputStream(content), "b\n");
+    assertThat(readLines("a.sz", content.toByteArray())).containsExactly("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void refusesATruncatedFrame(int lineCount) throws IOException {
+    String text = "campaign\n".repeat(lineCount);
+    var snappy = new ByteArrayOutputStream();
+    writeText(new SnappyFramedOutputStream(snappy), text);
+    int firstLength = snappy.size();
+    writeText(new SnappyFramedOutputStream(snappy), text);
+    // The stream identifier of 10 bytes is a valid file by itself.
+    assertPrefixesRefused("a.sz", snappy.toByteArray(), firstLength + 11);
+    assertPrefixesRefused("a.lz4", compressLz4Frame(text, false), 1);
+    assertPrefixesRefused("a.lz4", compressLz4Frame(text, true), 1);
+  }
+
+  @Test
+  void readsLz4FramesWithLinkedBlocksAmongOthers() throws IOException {
+    // The gzip of a frame that pyarrow wrote.
+    byte[] encoded =
+        Base64.getDecoder()
+            .decode(
+                "H4sIAAAAAAACA2NR8pVwcDggyMjAUJ9syGloYMDFzvB/hIOHAcBgSDbkAgYK/7+RHhj/XwRwgVKGDgMwNIhJG68CwMkIqJwBAEG/p/FeAgAA");
+    var content = new ByteArrayOutputStream();
+    content.write(compressLz4Frame("first\n", false));
+    try (var frame = new GZIPInputStream(new ByteArrayInputStream(encoded))) {
+      frame.transferTo(content);
+    }
+    content.write(HexFormat.of().parseHex("532a4d1802000000abcd")); // A skippable frame.
+    content.write(compressLz4Frame("", true));
+    content.write(compressLz4Frame("last\n", false));
+    assertThat(readLines("a.lz4", content.toByteArray()))
+        .isEqualTo(("first\n" + "c1\t100\n".repeat(20_000) + "last").lines().toList());
   }
 
   @Test
@@ -87,6 +134,23 @@ class HadoopCodecsTest {
     assertThatThrownBy(
             () -> InputFixture.readInSplits(file, 9000, 99, InputFixture.createLineOptions(false)))
         .hasMessageContaining("add the suffix .gz");
+  }
+
+  private void assertPrefixesRefused(String name, byte[] content, int minLength) {
+    for (int length = minLength; length < content.length; length++) {
+      byte[] prefix = Arrays.copyOf(content, length);
+      assertThatThrownBy(() -> readLines(name, prefix), "length %d", length)
+          .hasFieldOrPropertyWithValue("kind", TaskFailure.Kind.INVALID_JOB);
+    }
+  }
+
+  private static byte[] compressLz4Frame(String text, boolean linksBlocks) throws IOException {
+    var content = new ByteArrayOutputStream();
+    var parameters =
+        new FramedLZ4CompressorOutputStream.Parameters(
+            FramedLZ4CompressorOutputStream.BlockSize.K64, true, false, linksBlocks);
+    writeText(new FramedLZ4CompressorOutputStream(content, parameters), text);
+    return content.toByteArray();
   }
 
   private List<String> readLines(String name, byte[] content) throws IOException {

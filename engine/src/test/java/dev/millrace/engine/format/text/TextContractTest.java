@@ -9,11 +9,13 @@ import dev.millrace.api.Mapper;
 import dev.millrace.engine.program.InputOption;
 import dev.millrace.engine.testing.JobTester;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file has one dialect, a valid record is a record, and a null needs evidence. */
@@ -127,9 +129,9 @@ class TextContractTest {
 
   @Test
   void tsvIsQuotedIfItsFirstRowsAre() {
-    String content = "query\tcountry\n\"27\"\" screen\"\t\"\"\n\"a\tb\nc\"\t\n";
+    String content = "query\tcountry\n\"27\"\" screen\"\t\"\"\n\"a\tb\tc\nd\"\t\n";
     assertThat(readRows(PrintSearches.class, "a.tsv", content))
-        .containsExactly("[27\" screen, []]", "[a\tb/c, empty]");
+        .containsExactly("[27\" screen, []]", "[a\tb\tc/d, empty]");
     assertThat(readRows(PrintSearches.class, "a.tsv", "query\tcountry\n\"a\" or b\t5\"\n"))
         .containsExactly("[\"a\" or b, [5\"]]");
   }
@@ -341,6 +343,74 @@ class TextContractTest {
   void nonFiniteNumbersHaveTheSpellingsOfOtherTools(String content) {
     assertThat(readRows(PrintRatios.class, "a", content))
         .containsExactly("[Infinity, -Infinity]", "[NaN, NaN]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9007199254740993, 1", "1, 16777217", "1e-400, 1", "1, 1e-50", "1, 1234567.89"})
+  void numberThatItsTypeWouldRoundIsABadRecord(String wide, String narrow) {
+    for (String content : List.of("wide,narrow\n%s,%s", "{\"wide\":%s,\"narrow\":%s}")) {
+      assertThatThrownBy(
+              createTester(PrintRatios.class, "a", content.formatted(wide, narrow))::runJob)
+          .hasMessageContainingAll("Bad record", "is not exactly a");
+    }
+  }
+
+  @Test
+  void floatingPointNumberMayBePrintedWithAnyPrecision() {
+    String content =
+        """
+        wide,narrow
+        0.10000000000000001,0.100000001
+        1.000000000000000056e-01,0.10000000149011612
+        0.100000000000000000,0.100000000000
+        """;
+    assertThat(readRows(PrintRatios.class, "a.csv", content)).hasSize(3).containsOnly("[0.1, 0.1]");
+    assertThat(readRows(PrintRatios.class, "a.csv", "wide,narrow\n5e-324,16777218\n0.00,-0e0"))
+        .containsExactly("[4.9E-324, 1.6777218E7]", "[0.0, -0.0]");
+  }
+
+  @Test
+  void bareNanInJsonIsMissingText() {
+    String content = "{\"query\":\"NaN\",\"country\":NaN}\n{\"query\":\"a\",\"country\":\"NaN\"}";
+    assertThat(readRows(PrintSearches.class, "a.json", content))
+        .containsExactly("[NaN, empty]", "[a, [NaN]]");
+    assertThatThrownBy(createTester(PrintSearches.class, "a.json", "{\"query\":NaN}")::runJob)
+        .hasMessageContainingAll("Bad record", "null");
+  }
+
+  record Response(Optional<String> referrer, Optional<Long> length) {}
+
+  static class PrintResponses extends Print<Response> {}
+
+  @Test
+  void hyphenIsANullNumberOnlyInAW3cLog() {
+    assertThat(readRows(PrintResponses.class, "a.log", "#Fields: referrer length\n-\t-\na\t5"))
+        .containsExactly("[[-], empty]", "[[a], [5]]");
+    assertThatThrownBy(createTester(PrintResponses.class, "a", "referrer,length\na,-")::runJob)
+        .hasMessageContaining("Bad record");
+  }
+
+  record Expiry(Instant time, LocalDate day) {}
+
+  static class PrintExpiries extends Print<Expiry> {}
+
+  @Test
+  void timestampMayHaveNoBreakSpaces() {
+    String content = "time\tday\nJan 7, 2027, 9:30:00\u202fPM\t7\u00a0Jan\u00a02027";
+    assertThat(readRows(PrintExpiries.class, "a.tsv", content))
+        .containsExactly("[2027-01-07T21:30:00Z, 2027-01-07]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "+10000-01-01T04:59:59Z, +10000-01-01",
+        "-0001-12-31T23:00:00Z, -0001-12-31",
+        "+1000000000-12-31T23:59:59.999999999Z, -999999999-01-01"
+      })
+  void yearMayHaveASignAsInOutput(String row) {
+    assertThat(readRows(PrintExpiries.class, "a.csv", "time,day\n" + row))
+        .containsExactly("[" + row + "]");
   }
 
   record Document(Optional<Long> id, @Column("@timestamp") long time) {}

@@ -1,0 +1,160 @@
+package dev.millrace.cli.run;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.testsupport.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An output keeps the names, types and values of the columns that the job wrote. */
+class OutputColumnsTest extends LocalRunFixture {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "output.write(new Total(key.isEmpty() ? 0 : 1)) | key,cost",
+        "values.forEach(output::write) | key,cost",
+        "output.write(1L, key.isEmpty() ? 0.5 : 1.5, key) | key,value_1,value_2,value_3"
+      })
+  void reducerWithoutRowsWritesTheColumnsOfItsCode(String statement, String header)
+      throws IOException {
+    writeInput("a", "\n");
+    Path job =
+        writeJob(
+            """
+            Job<Text, Rows.Total> {
+              record Total(long cost) {}
+              public void map(Line line, Emitter<Text, Total> output) {}
+              public void reduce(Text key, Iterable<Total> values, Output output) { %s; }
+            }
+            """
+                .formatted(statement));
+    assertThat(computeParts(job, "--reducers=2", "--output-format=csv", "--output-header"))
+        .containsExactly(header + "\n", header + "\n");
+    replaceInputByOutput(job, "--output-format=parquet");
+    assertThat(Files.readString(input.resolve("part-00000.parquet"), ISO_8859_1))
+        .contains(List.of(header.split(",")))
+        .doesNotContain("column_1");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "empty-parquet-output-has-other-schema", message = "column_2")
+  void streamingJobWithoutRowsHasTheColumnsOfOtherDays() throws IOException {
+    writeInput("a", "view\t1\n");
+    replaceInputByOutput("--mapper=sed /view/d", "--reducers=0", "--output-format=parquet");
+    assertThat(Files.readString(input.resolve("part-00000.parquet"), ISO_8859_1))
+        .contains("column_2");
+  }
+
+  @Test
+  void floatIsWrittenAsAFloat() throws IOException {
+    writeInput("a", "c1");
+    assertThat(computeParts(writeReducer("output.write(0.1f)"))).containsExactly("c1\t0.1\n");
+  }
+
+  @Test
+  void recordInAWrittenListHasItsDeclaredNames() throws IOException {
+    writeInput("a", "c1");
+    assertThat(computeParts(writeReducer("output.write(List.of(new Item(1)))")))
+        .containsExactly("c1\t[{\"@timestamp\":1}]\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Mapper<Line, ", "MapOnlyJob<"})
+  void sortedMapOnlyJobKeepsItsDeclaredColumns(String typePrefix) throws IOException {
+    Path job =
+        writeJob(
+            typePrefix
+                + """
+                Text, Optional<Long>> {
+                  public void map(Line line, Emitter<Text, Optional<Long>> output) {
+                    output.emit(line.getText(), Optional.of(line.getOffset()).filter(n -> n > 0));
+                  }
+                }
+                """);
+    Object[] arguments = {job, "--reducers=1", "--output-format=csv", "--output-header"};
+    writeInput("a", "b\na\n");
+    assertThat(computeParts(arguments)).containsExactly("key,value\na,2\nb,\n");
+    writeInput("a", "\n");
+    assertThat(computeParts(arguments)).containsExactly("key,value\n");
+  }
+
+  @Test
+  void emptyTextInTsvIsNoNull() throws IOException {
+    writeInput("a.json", "{\"id\":1,\"note\":\"\"}");
+    replaceInputByOutput(writeCopyJob("long id, String note"), "--output-header");
+    assertThat(computeParts(writeCopyJob("long id, Optional<String> note"), "--output-format=json"))
+        .containsExactly("{\"id\":1,\"note\":\"\"}\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--output-format=parquet", "--output-header"})
+  void listAndRecordAreReadFromTheirPartitionDirectories(String option) throws IOException {
+    String row = "{\"id\":1,\"tags\":[\"a\"],\"item\":{\"@timestamp\":2}}\n";
+    writeInput("a.json", row);
+    Path job = writeCopyJob("long id, List<Text> tags, Optional<Item> item");
+    replaceInputByOutput(job, option, "--partition-by=tags", "--partition-by=item");
+    assertThat(computeParts(job, "--output-format=json")).containsExactly(row);
+  }
+
+  @Test
+  void rowOfSeveralLinesThatReadersWouldRefuseFailsTheWriter() throws IOException {
+    Path job = writeCopyJob("long id, Text note");
+    // With the ID, a delimiter, two quotes and two LFs, the row has 4 MiB.
+    String row = "{\"id\":1,\"note\":\"\\n" + "b".repeat((4 << 20) - 6) + "\"}\n";
+    writeInput("a.json", row.replace("1", "12"));
+    assertThat(captureError(1, job, "--output-header")).contains("column note", "line break");
+    writeInput("a.json", row);
+    replaceInputByOutput(job, "--output-header");
+    assertThat(String.join("", computeParts(job, "--output-format=json")).equals(row)).isTrue();
+  }
+
+  private void replaceInputByOutput(Object... arguments) throws IOException {
+    Outcome outcome = runJob(arguments);
+    assertThat(outcome.exitCode()).as(outcome.stderr()).isZero();
+    FileUtils.deleteDirectory(input.toFile());
+    Files.move(output, input);
+  }
+
+  private Path writeCopyJob(String components) throws IOException {
+    return writeJob(
+        """
+        Mapper<Rows.Row, Void, Rows.Row> {
+          record Row(%s) {}
+          public void map(Row row, Emitter<Void, Row> output) { output.emit(null, row); }
+        }
+        """
+            .formatted(components));
+  }
+
+  private Path writeReducer(String statement) throws IOException {
+    return writeJob(
+        """
+        Job<Text, Long> {
+          public void map(Line line, Emitter<Text, Long> output) { output.emit(line.getText(), 1L); }
+          public void reduce(Text key, Iterable<Long> values, Output output) { %s; }
+        }
+        """
+            .formatted(statement));
+  }
+
+  private Path writeJob(String interfaceAndBody) throws IOException {
+    return writeFile(
+        "Rows.java",
+        """
+        import dev.millrace.api.*;
+        import java.util.*;
+        record Item(@Column("@timestamp") long time) {}
+        public class Rows implements
+        """
+            + interfaceAndBody);
+  }
+}

@@ -1,0 +1,252 @@
+package dev.millrace.engine.format.text;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.api.Emitter;
+import dev.millrace.api.Line;
+import dev.millrace.api.Mapper;
+import dev.millrace.api.Text;
+import dev.millrace.engine.format.text.TextContractTest.Print;
+import dev.millrace.engine.format.text.TextContractTest.PrintSearches;
+import dev.millrace.engine.program.InputOption;
+import dev.millrace.engine.testing.JobTester;
+import java.nio.charset.Charset;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A detected dialect never joins, splits or skips lines that could be records. */
+class AmbiguousLinesTest {
+  static class PrintLines implements Mapper<Line, String, Void> {
+    @Override
+    public void map(Line line, Emitter<String, Void> output) {
+      output.emit(line.toString().replaceAll("[\t\r\n]", "/"), null);
+    }
+  }
+
+  static class PrintFirstCsvField implements Mapper<Line, Text, Void> {
+    @Override
+    public void map(Line line, Emitter<Text, Void> output) {
+      output.emit(line.getCsvField(0), null);
+    }
+  }
+
+  static class PrintSecondField implements Mapper<Line, Text, Void> {
+    @Override
+    public void map(Line line, Emitter<Text, Void> output) {
+      output.emit(line.getField(1), null);
+    }
+  }
+
+  record Cost(String campaign, long cost, Optional<String> country) {}
+
+  static class PrintCosts extends Print<Cost> {}
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "10:06,123 WARN c1,\"summer\n10:07,123 INFO ok\n10:08,123 INFO 27\"\n",
+        "10:06,123 WARN c1,\"summer\n10:08,123 INFO 27\"\n",
+        "10:06,123 WARN c1,\"summer\n  at Main.run\nCaused by: size 27\"\n",
+        "WARN,\"summer\n  at Main.run\nINFO,27\"\n",
+        "WARN,\"summer\nINFO,ok\nINFO,ok\nsize 27\"\n"
+      })
+  void strayQuotesDoNotJoinTheLinesOfALog(String lines) {
+    for (int fillerCount : List.of(5, 5000)) {
+      String content = "10:00,123 INFO ok\n".repeat(fillerCount) + lines;
+      JobTester tester = createTester(PrintLines.class, "a.log", content);
+      assertThatThrownBy(tester::runJob)
+          .hasMessageContainingAll("a.log", "--input-format csv", "--input-format text");
+      assertThat(tester.setInputOption(InputOption.FORMAT, "text").runJob().getRows())
+          .hasSize((int) content.lines().count());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"red\tUS\ntv 55\"\tUS\n",
+        "\"red\tUS\nshoes\tUS\n\ntruncated\ntv 55\"\tUS\n",
+        "\"truncated\nshoes\tUS\nhats\tUS\ntv 55\"\tUS\n"
+      })
+  void strayQuotesJoinTheRowsOfTsvOnlyIfQuotingIsDeclared(String lines) {
+    String rows = "\"exact\"\tUS\n" + lines;
+    JobTester tester = createTester(PrintSearches.class, "a.tsv", "query\tcountry\n" + rows);
+    assertThatThrownBy(tester::runJob)
+        .hasMessageContainingAll("offset 25", "--quoting double", "--quoting none");
+    assertThat(tester.setInputOption(InputOption.QUOTING, "double").runJob().getRows()).hasSize(2);
+    assertThat(
+            createTester(PrintSearches.class, "a.tsv", "\"query\"\tcountry\n" + rows)
+                .runJob()
+                .getRows())
+        .hasSize(2);
+  }
+
+  @Test
+  void linesThatAreValidOnlyTogetherAreJoined() {
+    String content = "query\tcountry\n\"a\nb\"\tUS\nc\t\"d\ne\"\n";
+    assertThat(createTester(PrintSearches.class, "a.tsv", content).runJob().getRows())
+        .containsExactly("[a/b, [US]]", "[c, [d/e]]");
+    assertThat(
+            createTester(PrintSearches.class, "a", "query,country\nc,\"d\ne,f\ng\"")
+                .runJob()
+                .getRows())
+        .containsExactly("[c, [d/e,f/g]]");
+    assertThat(
+            createTester(PrintLines.class, "a", "c1,\"a\nb, c\nd\",5\nc2,e,6").runJob().getRows())
+        .containsExactly("c1,\"a/b, c/d\",5", "c2,e,6");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "c1\t1\t\"first\nsecond\"\n",
+        "c1\t\"first\r\nsecond\"\tok\r\nc1\t1\tok\r\n",
+        "\"first \"\"x\"\"\n\nsecond\"\t1\tok\nc1\t1\t\"first\nsecond\"\n"
+      })
+  void quotedLineBreakInTsvWithoutAHeaderNeedsAnOption(String records) {
+    for (String fileName : List.of("a.tsv", "a")) {
+      JobTester tester =
+          createTester(PrintLines.class, fileName, "c1\t1\tok\n".repeat(3000) + records);
+      assertThatThrownBy(tester::runJob)
+          .hasMessageContainingAll("offset 24000", "--quoting double", "--quoting none");
+      assertThat(tester.setInputOption(InputOption.QUOTING, "double").runJob().getRows().get(3000))
+          .contains("first", "second");
+      assertThat(tester.setInputOption(InputOption.QUOTING, "none").runJob().getRows())
+          .hasSize(3000 + (int) records.lines().filter(line -> !line.isEmpty()).count());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"a\t1\nb\t2\nc\"\t3\nd\t4\n", "1\t\"a\nb\"\t2\n3\tc\n"})
+  void strayQuotesInTsvWithoutAHeaderAreData(String content) {
+    assertThat(createTester(PrintLines.class, "a.tsv", content).runJob().getRows())
+        .isEqualTo(content.replace('\t', '/').lines().toList());
+  }
+
+  @Test
+  void quotedTabShiftsNoFieldWithoutAHeader() {
+    JobTester tester = createTester(PrintSecondField.class, "a.tsv", "\"a\t9\"\t5\n");
+    assertThat(tester.setInputOption(InputOption.QUOTING, "double").runJob().getRows())
+        .containsExactly("5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"view, \"first\nclick,5\nlast\"\n", "view, 5,  \"first\nlast\"\n"})
+  void laterPaddedCsvRecordOfSeveralLinesNeedsAnOption(String record) {
+    assertThatThrownBy(
+            createTester(PrintLines.class, "a.log", "view\n".repeat(5000) + record)::runJob)
+        .hasMessageContainingAll("offset 25000", "--input-format csv");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "campaign,cost,site\nc1,100,a\n",
+        "Monday\n\ncampaign;cost;site\nc1;100;a\n\n",
+        "campaign,spend\nc1,100\nc2,100\n"
+      })
+  void earlierTableIsNoTitle(String firstTable) {
+    String content = firstTable + "campaign,cost,domain,country\nc1,100,a,US\n";
+    assertThatThrownBy(createTester(PrintCosts.class, "a.csv", content)::runJob)
+        .hasMessageContainingAll("a.csv", "--header-line");
+  }
+
+  @Test
+  void earlierTableIsNoTitleForAJobThatMapsLines() {
+    String content = "id,spend\nc1,100\nc2,100\ncampaign,cost,domain,country\nc1,100,a,US\n";
+    assertThatThrownBy(
+            createTester(PrintFirstCsvField.class, "a.csv", content).enableHeader()::runJob)
+        .hasMessageContaining("--header-line");
+  }
+
+  @Test
+  void titleMayMentionAColumn() {
+    String content =
+        "Campaign,Summer\nAccount,123\nPeriod,January\n\ncampaign,cost,country\nc1,100,US\n";
+    assertThat(createTester(PrintCosts.class, "a.csv", content).runJob().getRows())
+        .containsExactly("[c1, 100, [US]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"7d_clicks", "1st quartile", "25% VIEWED", "2027_q1", "7天"})
+  void columnNameMayStartWithADigit(String name) {
+    String titled = "Report\n\ncampaign,site," + name + "\nc1,a,5\nc2,b,6\n";
+    assertThat(
+            createTester(PrintFirstCsvField.class, "a.csv", titled)
+                .enableHeader()
+                .runJob()
+                .getRows())
+        .containsExactly("c1", "c2");
+    String merged = "query,country,%s\na,US,5\ncountry,query,3%<s\nUS,a,6\n".formatted(name);
+    assertThatThrownBy(createTester(PrintSearches.class, "a.csv", merged)::runJob)
+        .hasMessageContaining("another order");
+  }
+
+  @Test
+  void headerWithNumericNamesBelowATitleNeedsAnOption() {
+    JobTester tester =
+        createTester(PrintFirstCsvField.class, "a.csv", "Report\n\ncampaign,2026,2027\nc1,5,6\n")
+            .enableHeader();
+    assertThatThrownBy(tester::runJob).hasMessageContainingAll("line 3", "--header-line");
+    assertThat(tester.setInputOption(InputOption.HEADER_LINE, "3").runJob().getRows())
+        .containsExactly("c1");
+  }
+
+  @Test
+  void firstRowsStartAfterLeadingNuls() {
+    String hole = "\0".repeat(5 << 20);
+    for (String content : List.of("{\"query\":\"a\",\"country\":\"US\"}", "query;country\na;US")) {
+      assertThat(createTester(PrintSearches.class, "a.log", hole + content).runJob().getRows())
+          .containsExactly("[a, [US]]");
+    }
+    assertThatThrownBy(createTester(PrintFirstCsvField.class, "a.csv", hole + "c1;12,50;a")::runJob)
+        .hasMessageContaining("--delimiter");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UTF-16, windows-1252",
+    "x-UTF-16LE-BOM, ISO-8859-1",
+    "UTF-8, UTF-16",
+    "UTF-16LE, UTF-16",
+    "UTF-16, UTF-16LE"
+  })
+  void textThatContradictsTheEncodingIsRefused(Charset actual, String declared) {
+    JobTester tester =
+        new JobTester(PrintLines.class)
+            .addInputFile("a.txt", "c1\tclick\r\n".repeat(100).getBytes(actual))
+            .setInputOption(InputOption.ENCODING, declared);
+    assertThatThrownBy(tester::runJob).hasMessageContainingAll("a.txt", "--encoding");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'\\3757zXZ\\0\\0', xz", "'\\211PNG\\r\\n\\32\\n\\0\\0\\0\\rIHDR\\0\\0\\10', binary"})
+  void binaryDataIsRefusedInAnyEncoding(String content, String cause) {
+    JobTester tester =
+        new JobTester(PrintLines.class).setInputOption(InputOption.ENCODING, "ISO-8859-1");
+    tester.addInputFile("a", content.translateEscapes().getBytes(ISO_8859_1));
+    assertThatThrownBy(tester::runJob).hasMessageContaining(cause);
+    tester.addInputFile("a", "\0\0\0\0\0\0\0\0é\n".getBytes(ISO_8859_1));
+    assertThat(tester.runJob().getRows()).containsExactly("é");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " ", ","})
+  void severalJsonObjectsInALineCannotBeSkippedAsOneRecord(String separator) {
+    String object = "{\"query\":\"a\",\"country\":\"US\"}";
+    String content = object + "\n" + object + separator + object;
+    assertThatThrownBy(createTester(PrintSearches.class, "delivery", content)::runJob)
+        .hasMessageContainingAll("delivery", "offset 29", "several JSON objects");
+  }
+
+  private static JobTester createTester(
+      Class<? extends Mapper<?, ?, ?>> job, String fileName, String content) {
+    return new JobTester(job).addInputFile(fileName, content).setMaxBadRecords(9);
+  }
+}
