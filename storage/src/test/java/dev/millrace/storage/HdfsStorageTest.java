@@ -1,5 +1,7 @@
 package dev.millrace.storage;
 
+import org.apache.hadoop.security.UserGroupInformation;
+import java.security.PrivilegedExceptionAction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -333,5 +335,38 @@ class HdfsStorageTest extends StorageContract {
         List.of("user::rwx", "user:auditor:r-x", "group::---", "mask::r-x", "other::---");
     return Stream.concat(entries.stream(), entries.stream().map(entry -> "default:" + entry))
         .toList();
+  }
+
+  @Test
+  void aReplacementKeepsTheReplicationAndTheStoragePolicy() throws IOException {
+    try (var client = new DFSClient(URI.create(hdfs.getRoot().toString()), new Configuration())) {
+      String table = root.resolve("table").path();
+      commitFiles(0022, "part-00000");
+      client.setReplication(table + "/part-00000", (short) 5);
+      client.setStoragePolicy(table, "WARM");
+
+      commitFiles(0022, "part-00000", "part-00001");
+
+      assertThat(client.getFileInfo(table + "/part-00000").getReplication()).isEqualTo((short) 5);
+      assertThat(client.getFileInfo(table + "/part-00001").getReplication()).isEqualTo((short) 5);
+      assertThat(client.getStoragePolicy(table).getName()).isEqualTo("WARM");
+    }
+  }
+
+  @Test
+  void refusesToReplaceAnOutputThatItsUserCannotDelete() throws Exception {
+    commitFiles(0022, "part-00000");
+    PrivilegedExceptionAction<Object> check =
+        () -> {
+          try (var userStorage = new RoutingStorage(Map.of())) {
+            OutputPathChecker.checkReplaceable(userStorage, root.resolve("table"), List.of());
+          }
+          return null;
+        };
+    var user = UserGroupInformation.createRemoteUser("ana");
+
+    assertThatThrownBy(() -> user.doAs(check)).hasMessageContaining("no permission to delete");
+    storage.setMode(root.resolve("table"), 0777);
+    user.doAs(check);
   }
 }

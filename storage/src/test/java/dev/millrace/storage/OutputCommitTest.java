@@ -190,6 +190,43 @@ class OutputCommitTest {
     assertThat(scope.isAffectedBy(getPath("table2"))).isFalse();
   }
 
+  @Test
+  void aListingFollowsNoLink() throws IOException {
+    createFiles("output", "part-00000");
+    Files.createSymbolicLink(directory.resolve("output/cycle"), Path.of("."));
+
+    assertThat(OutputListing.listOutput(storage, getPath("output")).files()).containsOnlyKeys("cycle", "part-00000");
+    assertThatThrownBy(() -> ReplacedOutput.listReplaceable(storage, getPath("output"))).hasMessageContaining("cycle is a symbolic link");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0755, 0077, 0700", "0700, 0022, 0700", "0750, 0022, 0750", "0777, 0022, 0755"})
+  void skippedRecordsObeyTheUmaskAndTheOldOutput(int oldMode, int umask, int expectedMode) throws IOException {
+    createFiles("output", "part-00000");
+    storage.setMode(getPath("output"), oldMode);
+    storage.setMode(getPath("output/part-00000"), 0644);
+    stageFiles("part-00000");
+    createFiles("work/bad-records", "skipped-00000");
+    storage.setMode(getPath("work/bad-records"), 0755);
+
+    createCommit(storage, Overwrite.ALL).publishOutput(_ -> true, umask);
+
+    assertThat(storage.getStatus(getPath("skipped")).permissions().mode()).isEqualTo(expectedMode);
+  }
+
+  @Test
+  void keepsTheSkippedRecordsOfEarlierBackfills() throws IOException {
+    String name = "_bad-records-" + UUID.randomUUID();
+    createFiles("output", "day=1/part-00000", name + "/skipped-00000");
+    stageFiles("day=1/part-00000");
+
+    publishOutput(storage, Overwrite.ALL);
+    publishOutput(storage, Overwrite.ALL);
+
+    assertThat(directory.resolve(name + "/skipped-00000")).hasContent("output");
+    assertThat(storage.getStatus(getPath(name)).permissions().mode()).isEqualTo(0700);
+  }
+
   private Outcome publishOutput(Storage client, Overwrite overwrite) throws StorageException {
     return createCommit(client, overwrite).publishOutput(_ -> true, 0022);
   }

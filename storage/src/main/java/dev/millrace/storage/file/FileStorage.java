@@ -216,13 +216,23 @@ public final class FileStorage implements Storage {
     StoragePath parent = directory.getParent();
     try {
       if (!Files.getAttribute(toLocalPath(directory), "unix:dev")
-          .equals(Files.getAttribute(toLocalPath(parent), "unix:dev"))) {
+          .equals(Files.getAttribute(toLocalPath(parent), "unix:dev")) || LinuxAttributes.isMountRoot(directory.path())) {
         return Optional.of("a mount point");
       }
       return LinuxAttributes.isEncrypted(directory.path())
               && !LinuxAttributes.isEncrypted(parent.path())
           ? Optional.of("the root of an encrypted tree")
           : Optional.empty();
+    } catch (IOException e) {
+      throw translateException(directory, e);
+    }
+  }
+
+  /** The deletion gives an owner the permissions that it lacks. */
+  @Override
+  public boolean canDeleteEntries(StoragePath directory) throws StorageException {
+    try {
+      return LinuxAttributes.isAccessible(toLocalPath(directory)) || LinuxAttributes.isOwnedByCaller(toLocalPath(directory));
     } catch (IOException e) {
       throw translateException(directory, e);
     }
@@ -316,7 +326,7 @@ public final class FileStorage implements Storage {
   private static Optional<FileStatus> findCachedStatus(StoragePath path) throws StorageException {
     Optional<FileStatus> status = readStatus(path, LinkOption.NOFOLLOW_LINKS);
     boolean possiblyLink = status.isPresent() && status.get().kind() == FileStatus.Kind.OTHER;
-    return possiblyLink ? readStatus(path).or(() -> status) : status;
+    return possiblyLink && Files.isSymbolicLink(toLocalPath(path)) ? readStatus(path).or(() -> status).map(FileStatus::markAsLink) : status;
   }
 
   private static Optional<FileStatus> readStatus(StoragePath path, LinkOption... options)

@@ -235,6 +235,16 @@ public final class HdfsStorage implements Storage {
   }
 
   @Override
+  public boolean canDeleteEntries(StoragePath directory) throws StorageException {
+    return callHadoop(directory, () -> HdfsReplacement.canDeleteEntries(fileSystem, toHadoopPath(directory)));
+  }
+
+  @Override
+  public void copyReplication(StoragePath source, StoragePath target) throws StorageException {
+    runHadoop(source, () -> HdfsReplacement.copyReplication(fileSystem, toHadoopPath(source), toHadoopPath(target)));
+  }
+
+  @Override
   public void publishFile(StoragePath file, byte[] content) throws StorageException {
     StoragePath temporary = file.getParent().resolve(".temporary-" + UUID.randomUUID());
     StorageOutput output = createFile(temporary);
