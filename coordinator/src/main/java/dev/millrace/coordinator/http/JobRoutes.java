@@ -38,7 +38,7 @@ final class JobRoutes {
         Route.ofApi(
             "GET",
             "/jobs/{id}/logs",
-            request -> Reply.ofJson(service.readLogs(request.caller(), request.pathVariable()))),
+            this::readLogs),
         Route.ofApi("POST", "/jobs/{id}/cancel", this::cancelJob),
         Route.ofApi("PUT", "/jobs/{id}/priority", this::setPriority));
   }
@@ -89,7 +89,13 @@ final class JobRoutes {
             .toList());
   }
 
+  private Reply readLogs(ApiRequest request) {
+    request.reserveLargeReply();
+    return Reply.ofJson(service.readLogs(request.caller(), request.pathVariable()));
+  }
+
   private Reply listAttempts(ApiRequest request) {
+    request.reserveLargeReply();
     JobSummary job = service.call(new Request.GetJob(request.pathVariable())).summary();
     return Reply.ofJson(
         new JobRedactor(request.caller())
@@ -97,6 +103,7 @@ final class JobRoutes {
   }
 
   private Reply getReport(ApiRequest request) {
+    request.reserveLargeReply();
     return Reply.ofJson(
         new JobRedactor(request.caller())
             .redactReport(service.call(new Request.GetReport(request.pathVariable()))));

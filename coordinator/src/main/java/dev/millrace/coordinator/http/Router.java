@@ -36,6 +36,7 @@ final class Router implements HttpHandler {
   private final List<Route> routes;
   private final CoordinatorService service;
   private final String adminTokenHash;
+  private final RequestMemory memory = new RequestMemory(Runtime.getRuntime().maxMemory());
 
   Router(List<Route> routes, CoordinatorService service, String adminToken) {
     this.routes = routes;
@@ -45,14 +46,14 @@ final class Router implements HttpHandler {
 
   @Override
   public void handle(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      writeReply(exchange, computeReply(exchange));
+    try (exchange; var reservation = memory.new Reservation()) {
+ writeReply(exchange, computeReply(exchange, reservation));
     }
   }
 
-  private Reply computeReply(HttpExchange exchange) throws IOException {
+  private Reply computeReply(HttpExchange exchange, RequestMemory.Reservation reservation) throws IOException {
     try {
-      return dispatchRequest(exchange);
+      return dispatchRequest(exchange, reservation);
     } catch (ApiException e) {
       return createErrorReply(e.getCode(), e);
     } catch (RequestRejectedException e) {
@@ -67,7 +68,7 @@ final class Router implements HttpHandler {
     }
   }
 
-  private Reply dispatchRequest(HttpExchange exchange) throws IOException {
+  private Reply dispatchRequest(HttpExchange exchange, RequestMemory.Reservation reservation) throws IOException {
     String path = requireNonNullElse(exchange.getRequestURI().getRawPath(), "");
     List<String> allowedMethods = new ArrayList<>();
     for (Route route : routes) {
@@ -81,7 +82,7 @@ final class Router implements HttpHandler {
           throw new ApiException(ErrorCode.FORBIDDEN, "a monitoring token can only read");
         }
         String decoded = URLDecoder.decode(variable.get().replace("+", "%2B"), UTF_8);
-        return route.handler().handleRequest(new ApiRequest(exchange, caller, decoded));
+        return route.handler().handleRequest(new ApiRequest(exchange, caller, decoded, reservation));
       }
       allowedMethods.add(route.method());
     }
@@ -142,11 +143,11 @@ final class Router implements HttpHandler {
     if (reply.status() == ErrorCode.UNAUTHENTICATED.getHttpStatus()) {
       headers.set("WWW-Authenticate", "Bearer realm=\"Millrace\"");
     }
-    if (reply.body().length == 0 || exchange.getRequestMethod().equals("HEAD")) {
+    if (reply.lengthBytes() == 0 || exchange.getRequestMethod().equals("HEAD")) {
       exchange.sendResponseHeaders(reply.status(), -1);
     } else {
-      exchange.sendResponseHeaders(reply.status(), reply.body().length);
-      exchange.getResponseBody().write(reply.body());
+      exchange.sendResponseHeaders(reply.status(), reply.lengthBytes());
+      reply.body().writeTo(exchange.getResponseBody());
       // Closing the exchange first waits for an unread request body, which would delay a refusal.
       exchange.getResponseBody().flush();
     }

@@ -107,7 +107,7 @@ final class ControlHandler implements MessageServer.Handler<WorkerMessage, Coord
         } else if (message.hasArtifactRequest()) {
           leader.getArtifactServer().serveChunk(message.getArtifactRequest(), connection::send);
         } else if (message.hasCredentialRequest()) {
-          leader.serveCredentials(message.getCredentialRequest(), connection::send);
+          leader.serveCredentials(message.getCredentialRequest(), connectionId, connection::send);
         } else if (message.hasTaskLog()) {
           leader.getTaskLogs().appendLog(message.getTaskLog());
         } else if (message.hasRegister()) {

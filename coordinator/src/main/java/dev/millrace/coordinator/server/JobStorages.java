@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.server;
 
+import dev.millrace.storage.identity.OsAccount;
+import dev.millrace.storage.identity.Impersonation;
 import com.google.protobuf.ByteString;
 import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.protocol.config.NodeConfig;
@@ -49,6 +51,25 @@ final class JobStorages implements AutoCloseable {
   /** {@code user} is empty only for a staging directory that release 0.1 created. */
   Storage getStorage(String user) {
     return isolatesUsers && !user.isEmpty() ? users.getStorage(user) : ownStorage;
+  }
+
+  /**
+   * Returns the storage for a job that has been accepted. Its account existed then, so its absence
+   * is an outage of this machine's user database.
+   */
+  Storage getStorageForAcceptedJob(String user) {
+    if (!isolatesUsers) {
+      return ownStorage;
+    }
+    Impersonation outageTranslator =
+        call -> {
+          try {
+            return call.call();
+          } catch (OsAccount.RefusedException e) {
+            throw new StorageUnavailableException(e.getMessage() + " on the coordinator", e);
+          }
+        };
+    return outageTranslator.applyTo(getStorage(user));
   }
 
   /** Refuses a job that could read the log by claiming the coordinator's name on HDFS. */

@@ -65,6 +65,7 @@ final class Leader implements AutoCloseable {
   private final LogFlusher log;
   private final ArtifactStore artifacts;
   private final ArtifactServer artifactServer;
+  private final CredentialServer credentialServer = new CredentialServer(this::runInBackground, this::issueCredentials);
   private final StorageOperationRunner operations;
   private final TaskLogStore taskLogs = new TaskLogStore(MAX_JOB_LOG_BYTES, MAX_TOTAL_LOG_BYTES);
   private final TaskLogArchive taskLogArchive;
@@ -240,18 +241,18 @@ final class Leader implements AutoCloseable {
   }
 
   /** Passes the reply to {@code sender} on a storage thread, unless the job has ended. */
-  void serveCredentials(CredentialRequest request, Consumer<CoordinatorMessage> sender) {
-    runInBackground(
-        () -> {
-          try {
-            call(new Request.FindActiveJob(request.getJobId(), request.getJob()))
-                .map(job -> jobStorages.issueCredentials(job).setJob(request.getJob()))
-                .map(reply -> CoordinatorMessage.newBuilder().setJobCredentials(reply).build())
-                .ifPresent(sender);
-          } catch (NotLeaderException | RequestRejectedException _) {
-            // The worker asks again.
-          }
-        });
+  void serveCredentials(CredentialRequest request, long connectionId, Consumer<CoordinatorMessage> sender) {
+    credentialServer.serveRequest(request, connectionId, sender);
+  }
+
+  private Optional<CoordinatorMessage> issueCredentials(CredentialRequest request) {
+    try {
+      return call(new Request.FindActiveJob(request.getJobId(), request.getJob()))
+          .map(job -> jobStorages.issueCredentials(job).setJob(request.getJob()))
+          .map(reply -> CoordinatorMessage.newBuilder().setJobCredentials(reply).build());
+    } catch (NotLeaderException | RequestRejectedException _) {
+      return Optional.empty(); // The worker asks again.
+    }
   }
 
   void removeConnection(long connectionId) {
@@ -371,16 +372,17 @@ final class Leader implements AutoCloseable {
       if (operation instanceof StorageOperation.PlanJob) {
         jobStorages.requirePrivateLog(user);
       }
+      boolean isSubmission = operation instanceof StorageOperation.PlanJob || operation instanceof StorageOperation.CompareJob;
       StorageResult result =
           operations.runOperation(
-              operation, jobStorages.getStorage(user), jobStorages.isolatesUsers());
+              operation, isSubmission ? jobStorages.getStorage(user) : jobStorages.getStorageForAcceptedJob(user), jobStorages.isolatesUsers());
       if (result instanceof StorageResult.Planned planned) {
         var _ = planned.plan().getSerializedSize(); // Memoized here for the event loop.
       }
       return result;
     } catch (StorageException e) {
       return StorageOperationRunner.convertFailure(e);
-    } catch (RuntimeException | LinkageError e) {
+    } catch (RuntimeException | Error e) {
       LOG.error("{} failed unexpectedly", operation.getClass().getSimpleName(), e);
       // Only planning is known to have had no effect.
       return operation instanceof StorageOperation.PlanJob

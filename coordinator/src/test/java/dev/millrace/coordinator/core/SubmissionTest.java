@@ -30,6 +30,13 @@ class SubmissionTest {
   private final ModelJob job = new ModelJob("job", 4, 2);
 
   @Test
+  void refusesAFileNameThatNoWorkerCanStore() {
+    job.request.getProgramBuilder().addArtifactsBuilder().setName("é".repeat(128));
+
+    assertThat(cluster.expectRejection(cluster.buildSubmission(job))).isEqualTo(RejectionReason.INVALID);
+  }
+
+  @Test
   void reattachesToTheSameJobAndRefusesADifferentOne() {
     cluster.submitJob(job);
     job.request.setDeadlineEpochMillis(5);

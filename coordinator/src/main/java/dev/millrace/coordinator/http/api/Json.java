@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.http.api;
 
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import java.io.OutputStream;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -67,6 +69,11 @@ public final class Json {
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Leaves {@code output} open. */
+  public static void writeValue(Object value, OutputStream output) throws IOException {
+    MAPPER.writer().without(StreamWriteFeature.AUTO_CLOSE_TARGET).writeValue(output, value);
   }
 
   private static <T> T requireValue(@Nullable T value) throws IOException {

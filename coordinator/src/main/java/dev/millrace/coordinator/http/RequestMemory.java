@@ -1,0 +1,42 @@
+package dev.millrace.coordinator.http;
+
+import dev.millrace.coordinator.http.api.ApiLimits;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The part of the heap that HTTP requests may hold. */
+final class RequestMemory {
+  /** Every connection may hold a body of this size without a reservation. */
+  static final int UNRESERVED_BODY_BYTES = 16 << 10;
+
+  /** A parsed body can take many times its length. */
+  private static final long HEAP_BYTES_PER_BODY_BYTE = 64;
+
+  private static final long HEAP_BYTES_PER_LARGE_REPLY = 512L << 20;
+
+  private final HeapBudget bodies;
+  private final HeapBudget largeReplies;
+
+  RequestMemory(long heapBytes) {
+    bodies = new HeapBudget("request bodies", Math.max(2L * ApiLimits.MAX_REQUEST_BYTES, heapBytes / HEAP_BYTES_PER_BODY_BYTE));
+    largeReplies = new HeapBudget("reports, timelines and logs", Math.max(2, heapBytes / HEAP_BYTES_PER_LARGE_REPLY));
+  }
+
+  /** What one request holds until its reply is written. */
+  final class Reservation implements AutoCloseable {
+    private final List<Runnable> releases = new ArrayList<>();
+
+    void reserveBody(String user, long lengthBytes) {
+      releases.add(bodies.reserveAmount(user, lengthBytes));
+    }
+
+    void reserveLargeReply(String user) {
+      releases.add(largeReplies.reserveAmount(user, 1));
+    }
+
+    @Override
+    public void close() {
+      releases.forEach(Runnable::run);
+    }
+  }
+}
