@@ -195,13 +195,16 @@ class OutputCommitTest {
     createFiles("output", "part-00000");
     Files.createSymbolicLink(directory.resolve("output/cycle"), Path.of("."));
 
-    assertThat(OutputListing.listOutput(storage, getPath("output")).files()).containsOnlyKeys("cycle", "part-00000");
-    assertThatThrownBy(() -> ReplacedOutput.listReplaceable(storage, getPath("output"))).hasMessageContaining("cycle is a symbolic link");
+    assertThat(OutputListing.listOutput(storage, getPath("output")).files())
+        .containsOnlyKeys("cycle", "part-00000");
+    assertThatThrownBy(() -> ReplacedOutput.listReplaceable(storage, getPath("output")))
+        .hasMessageContaining("cycle is a symbolic link");
   }
 
   @ParameterizedTest
   @CsvSource({"0755, 0077, 0700", "0700, 0022, 0700", "0750, 0022, 0750", "0777, 0022, 0755"})
-  void skippedRecordsObeyTheUmaskAndTheOldOutput(int oldMode, int umask, int expectedMode) throws IOException {
+  void skippedRecordsObeyTheUmaskAndTheOldOutput(int oldMode, int umask, int expectedMode)
+      throws IOException {
     createFiles("output", "part-00000");
     storage.setMode(getPath("output"), oldMode);
     storage.setMode(getPath("output/part-00000"), 0644);

@@ -11,8 +11,10 @@ class StageLimitTest {
   @Test
   void refusesMoreReducersThanAJobMayHave() {
     var input = new PipelineGraph.Source(false, PipelineGraph.DEFAULT_INPUT);
-    var stage = new PipelineGraph.Stage("count", List.of(input), List.of(), 100_001, true, Map.of());
+    var stage =
+        new PipelineGraph.Stage("count", List.of(input), List.of(), 100_001, true, Map.of());
 
-    assertThatThrownBy(() -> new PipelineGraph(List.of(stage))).hasMessageContaining("the limit is 100000");
+    assertThatThrownBy(() -> new PipelineGraph(List.of(stage)))
+        .hasMessageContaining("the limit is 100000");
   }
 }

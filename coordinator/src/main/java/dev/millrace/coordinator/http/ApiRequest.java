@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.http;
 
-import java.io.BufferedInputStream;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -13,15 +12,18 @@ import dev.millrace.coordinator.http.api.ApiLimits;
 import dev.millrace.coordinator.http.api.ErrorCode;
 import dev.millrace.coordinator.http.api.Json;
 import dev.millrace.protocol.config.ByteSizes;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.util.stream.Collectors;
 
 /** A routed request, with decoders that refuse malformed and oversized input. */
-record ApiRequest(HttpExchange exchange, Caller caller, String pathVariable, RequestMemory.Reservation memory) {
+record ApiRequest(
+    HttpExchange exchange, Caller caller, String pathVariable, RequestMemory.Reservation memory) {
   /** Must precede the computation of a reply whose size grows with a job's. */
   void reserveLargeReply() {
     memory.reserveLargeReply(caller.user());
   }
+
   /** Returns the non-negative integer query parameter {@code name}, or 0 if it is absent. */
   long getQueryNumber(String name, long maximum) {
     String query = requireNonNullElse(exchange.getRequestURI().getRawQuery(), "");
@@ -61,10 +63,14 @@ record ApiRequest(HttpExchange exchange, Caller caller, String pathVariable, Req
   }
 
   <T> T parseBody(Class<T> type) throws IOException {
-    long maxBytes = exchange.getRequestHeaders().containsKey("Content-Length") ? requireContentLength(ApiLimits.MAX_REQUEST_BYTES) : ApiLimits.MAX_REQUEST_BYTES;
+    long maxBytes =
+        exchange.getRequestHeaders().containsKey("Content-Length")
+            ? requireContentLength(ApiLimits.MAX_REQUEST_BYTES)
+            : ApiLimits.MAX_REQUEST_BYTES;
     var input = new BufferedInputStream(exchange.getRequestBody());
     input.mark(RequestMemory.UNRESERVED_BODY_BYTES);
-    if (input.readNBytes(RequestMemory.UNRESERVED_BODY_BYTES).length == RequestMemory.UNRESERVED_BODY_BYTES) {
+    if (input.readNBytes(RequestMemory.UNRESERVED_BODY_BYTES).length
+        == RequestMemory.UNRESERVED_BODY_BYTES) {
       memory.reserveBody(caller.user(), maxBytes);
     }
     input.reset();

@@ -23,10 +23,13 @@ final class HeapBudget {
   /** Waits for {@code amount}, and returns the action that releases it. */
   synchronized Runnable reserveAmount(String user, long amount) {
     long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
-    while (totalAmount + amount > capacity || amountsByUser.getOrDefault(user, 0L) + amount > capacity / 2) {
+    while (totalAmount + amount > capacity
+        || amountsByUser.getOrDefault(user, 0L) + amount > capacity / 2) {
       long remainingNanos = deadlineNanos - System.nanoTime();
       if (remainingNanos <= 0 || Thread.currentThread().isInterrupted()) {
-        throw new ApiException(ErrorCode.UNAVAILABLE, "the coordinator holds too many " + subject + "; repeat the request");
+        throw new ApiException(
+            ErrorCode.UNAVAILABLE,
+            "the coordinator holds too many " + subject + "; repeat the request");
       }
       try {
         TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);

@@ -35,10 +35,7 @@ final class JobRoutes {
         Route.ofApi("GET", "/jobs/{id}", this::getJob),
         Route.ofApi("GET", "/jobs/{id}/attempts", this::listAttempts),
         Route.ofApi("GET", "/jobs/{id}/report", this::getReport),
-        Route.ofApi(
-            "GET",
-            "/jobs/{id}/logs",
-            this::readLogs),
+        Route.ofApi("GET", "/jobs/{id}/logs", this::readLogs),
         Route.ofApi("POST", "/jobs/{id}/cancel", this::cancelJob),
         Route.ofApi("PUT", "/jobs/{id}/priority", this::setPriority));
   }

@@ -30,7 +30,8 @@ record Reply(int status, String contentType, long lengthBytes, Body body) {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new Reply(200, "application/json", counter.byteCount, output -> Json.writeValue(value, output));
+    return new Reply(
+        200, "application/json", counter.byteCount, output -> Json.writeValue(value, output));
   }
 
   static Reply ofError(ApiError error) {

@@ -18,8 +18,13 @@ final class RequestMemory {
   private final HeapBudget largeReplies;
 
   RequestMemory(long heapBytes) {
-    bodies = new HeapBudget("request bodies", Math.max(2L * ApiLimits.MAX_REQUEST_BYTES, heapBytes / HEAP_BYTES_PER_BODY_BYTE));
-    largeReplies = new HeapBudget("reports, timelines and logs", Math.max(2, heapBytes / HEAP_BYTES_PER_LARGE_REPLY));
+    bodies =
+        new HeapBudget(
+            "request bodies",
+            Math.max(2L * ApiLimits.MAX_REQUEST_BYTES, heapBytes / HEAP_BYTES_PER_BODY_BYTE));
+    largeReplies =
+        new HeapBudget(
+            "reports, timelines and logs", Math.max(2, heapBytes / HEAP_BYTES_PER_LARGE_REPLY));
   }
 
   /** What one request holds until its reply is written. */

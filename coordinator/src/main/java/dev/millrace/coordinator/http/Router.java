@@ -46,12 +46,14 @@ final class Router implements HttpHandler {
 
   @Override
   public void handle(HttpExchange exchange) throws IOException {
-    try (exchange; var reservation = memory.new Reservation()) {
- writeReply(exchange, computeReply(exchange, reservation));
+    try (exchange;
+        var reservation = memory.new Reservation()) {
+      writeReply(exchange, computeReply(exchange, reservation));
     }
   }
 
-  private Reply computeReply(HttpExchange exchange, RequestMemory.Reservation reservation) throws IOException {
+  private Reply computeReply(HttpExchange exchange, RequestMemory.Reservation reservation)
+      throws IOException {
     try {
       return dispatchRequest(exchange, reservation);
     } catch (ApiException e) {
@@ -68,7 +70,8 @@ final class Router implements HttpHandler {
     }
   }
 
-  private Reply dispatchRequest(HttpExchange exchange, RequestMemory.Reservation reservation) throws IOException {
+  private Reply dispatchRequest(HttpExchange exchange, RequestMemory.Reservation reservation)
+      throws IOException {
     String path = requireNonNullElse(exchange.getRequestURI().getRawPath(), "");
     List<String> allowedMethods = new ArrayList<>();
     for (Route route : routes) {
@@ -82,7 +85,9 @@ final class Router implements HttpHandler {
           throw new ApiException(ErrorCode.FORBIDDEN, "a monitoring token can only read");
         }
         String decoded = URLDecoder.decode(variable.get().replace("+", "%2B"), UTF_8);
-        return route.handler().handleRequest(new ApiRequest(exchange, caller, decoded, reservation));
+        return route
+            .handler()
+            .handleRequest(new ApiRequest(exchange, caller, decoded, reservation));
       }
       allowedMethods.add(route.method());
     }

@@ -19,14 +19,17 @@ final class CredentialServer {
   private final Function<CredentialRequest, Optional<CoordinatorMessage>> issuer;
 
   /** For each running call, the senders of its reply by connection ID. */
-  private final Map<CredentialRequest, Map<Long, Consumer<CoordinatorMessage>>> senders = new HashMap<>();
+  private final Map<CredentialRequest, Map<Long, Consumer<CoordinatorMessage>>> senders =
+      new HashMap<>();
 
-  CredentialServer(Executor executor, Function<CredentialRequest, Optional<CoordinatorMessage>> issuer) {
+  CredentialServer(
+      Executor executor, Function<CredentialRequest, Optional<CoordinatorMessage>> issuer) {
     this.executor = executor;
     this.issuer = issuer;
   }
 
-  synchronized void serveRequest(CredentialRequest request, long connectionId, Consumer<CoordinatorMessage> sender) {
+  synchronized void serveRequest(
+      CredentialRequest request, long connectionId, Consumer<CoordinatorMessage> sender) {
     if (!senders.containsKey(request)) {
       executor.execute(() -> issueCredentials(request));
     }
@@ -42,7 +45,8 @@ final class CredentialServer {
     }
   }
 
-  private synchronized Map<Long, Consumer<CoordinatorMessage>> removeSenders(CredentialRequest request) {
+  private synchronized Map<Long, Consumer<CoordinatorMessage>> removeSenders(
+      CredentialRequest request) {
     return Objects.requireNonNull(senders.remove(request));
   }
 }

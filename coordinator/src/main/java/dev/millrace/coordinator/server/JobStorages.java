@@ -1,7 +1,5 @@
 package dev.millrace.coordinator.server;
 
-import dev.millrace.storage.identity.OsAccount;
-import dev.millrace.storage.identity.Impersonation;
 import com.google.protobuf.ByteString;
 import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.protocol.config.NodeConfig;
@@ -16,6 +14,8 @@ import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
 import dev.millrace.storage.hdfs.TaskCredentials;
+import dev.millrace.storage.identity.Impersonation;
+import dev.millrace.storage.identity.OsAccount;
 import dev.millrace.storage.routing.UserStorages;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;

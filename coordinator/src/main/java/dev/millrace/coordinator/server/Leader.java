@@ -65,7 +65,8 @@ final class Leader implements AutoCloseable {
   private final LogFlusher log;
   private final ArtifactStore artifacts;
   private final ArtifactServer artifactServer;
-  private final CredentialServer credentialServer = new CredentialServer(this::runInBackground, this::issueCredentials);
+  private final CredentialServer credentialServer =
+      new CredentialServer(this::runInBackground, this::issueCredentials);
   private final StorageOperationRunner operations;
   private final TaskLogStore taskLogs = new TaskLogStore(MAX_JOB_LOG_BYTES, MAX_TOTAL_LOG_BYTES);
   private final TaskLogArchive taskLogArchive;
@@ -241,7 +242,8 @@ final class Leader implements AutoCloseable {
   }
 
   /** Passes the reply to {@code sender} on a storage thread, unless the job has ended. */
-  void serveCredentials(CredentialRequest request, long connectionId, Consumer<CoordinatorMessage> sender) {
+  void serveCredentials(
+      CredentialRequest request, long connectionId, Consumer<CoordinatorMessage> sender) {
     credentialServer.serveRequest(request, connectionId, sender);
   }
 
@@ -372,10 +374,16 @@ final class Leader implements AutoCloseable {
       if (operation instanceof StorageOperation.PlanJob) {
         jobStorages.requirePrivateLog(user);
       }
-      boolean isSubmission = operation instanceof StorageOperation.PlanJob || operation instanceof StorageOperation.CompareJob;
+      boolean isSubmission =
+          operation instanceof StorageOperation.PlanJob
+              || operation instanceof StorageOperation.CompareJob;
       StorageResult result =
           operations.runOperation(
-              operation, isSubmission ? jobStorages.getStorage(user) : jobStorages.getStorageForAcceptedJob(user), jobStorages.isolatesUsers());
+              operation,
+              isSubmission
+                  ? jobStorages.getStorage(user)
+                  : jobStorages.getStorageForAcceptedJob(user),
+              jobStorages.isolatesUsers());
       if (result instanceof StorageResult.Planned planned) {
         var _ = planned.plan().getSerializedSize(); // Memoized here for the event loop.
       }

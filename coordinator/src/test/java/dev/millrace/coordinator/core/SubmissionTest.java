@@ -33,7 +33,8 @@ class SubmissionTest {
   void refusesAFileNameThatNoWorkerCanStore() {
     job.request.getProgramBuilder().addArtifactsBuilder().setName("é".repeat(128));
 
-    assertThat(cluster.expectRejection(cluster.buildSubmission(job))).isEqualTo(RejectionReason.INVALID);
+    assertThat(cluster.expectRejection(cluster.buildSubmission(job)))
+        .isEqualTo(RejectionReason.INVALID);
   }
 
   @Test

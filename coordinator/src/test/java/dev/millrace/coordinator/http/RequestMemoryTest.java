@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,22 +24,34 @@ class RequestMemoryTest {
   void refusesAUsersBodiesBeyondItsShareAndServesOthers(@TempDir Path directory) throws Exception {
     List<Socket> sockets = new ArrayList<>();
     try (ApiFixture api = new ApiFixture(directory).waitForLeader()) {
-      String token = api.sendAsAdmin("POST", "/api/v1/tokens", new TokenRequest("ana", false, false, null)).parseBody(IssuedToken.class).token();
-      String head = "POST /api/v1/jobs HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n".formatted(token, ApiLimits.MAX_REQUEST_BYTES);
+      String token =
+          api.sendAsAdmin("POST", "/api/v1/tokens", new TokenRequest("ana", false, false, null))
+              .parseBody(IssuedToken.class)
+              .token();
+      String head =
+          "POST /api/v1/jobs HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+              .formatted(token, ApiLimits.MAX_REQUEST_BYTES);
       for (int count = 0; count < 8; count++) {
         sockets.add(new Socket(api.getUrl().getHost(), api.getUrl().getPort()));
         sockets.getLast().getOutputStream().write((head + " ".repeat(20_000)).getBytes(UTF_8));
       }
       byte[] body = ("{}" + " ".repeat(20_000)).getBytes(UTF_8);
 
-      await().atMost(Duration.ofSeconds(60)).until(() -> api.sendRequest(token, "POST", "/api/v1/jobs", body).status() == 503);
+      await()
+          .atMost(Duration.ofSeconds(60))
+          .until(() -> api.sendRequest(token, "POST", "/api/v1/jobs", body).status() == 503);
       assertThat(api.sendAsAdmin("POST", "/api/v1/jobs", body).status()).isEqualTo(400);
-      assertThat(api.sendRequest(token, "POST", "/api/v1/jobs", api.createSubmission("small")).status()).isEqualTo(200);
+      assertThat(
+              api.sendRequest(token, "POST", "/api/v1/jobs", api.createSubmission("small"))
+                  .status())
+          .isEqualTo(200);
 
       for (Socket socket : sockets) {
         socket.close();
       }
-      await().atMost(Duration.ofSeconds(60)).until(() -> api.sendRequest(token, "POST", "/api/v1/jobs", body).status() == 400);
+      await()
+          .atMost(Duration.ofSeconds(60))
+          .until(() -> api.sendRequest(token, "POST", "/api/v1/jobs", body).status() == 400);
     }
   }
 
@@ -60,7 +71,8 @@ class RequestMemoryTest {
     var memory = new RequestMemory(1L << 30);
     try (var reservation = memory.new Reservation()) {
       reservation.reserveLargeReply("ana");
-      assertThatThrownBy(() -> reservation.reserveLargeReply("ana")).hasMessageContaining("too many reports");
+      assertThatThrownBy(() -> reservation.reserveLargeReply("ana"))
+          .hasMessageContaining("too many reports");
       reservation.reserveLargeReply("bob");
     }
     memory.new Reservation().reserveLargeReply("ana");

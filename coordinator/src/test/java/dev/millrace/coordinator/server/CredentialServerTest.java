@@ -14,7 +14,8 @@ class CredentialServerTest {
   void repeatedRequestsShareOneCallAndEachWorkerGetsOneReply() {
     List<Runnable> calls = new ArrayList<>();
     List<Long> answeredIds = new ArrayList<>();
-    var server = new CredentialServer(calls::add, _ -> Optional.of(CoordinatorMessage.getDefaultInstance()));
+    var server =
+        new CredentialServer(calls::add, _ -> Optional.of(CoordinatorMessage.getDefaultInstance()));
     var request = CredentialRequest.newBuilder().setJobId("job").build();
     for (int count = 0; count < 100; count++) {
       long connectionId = count % 2;

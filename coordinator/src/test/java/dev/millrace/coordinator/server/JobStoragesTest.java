@@ -13,11 +13,21 @@ import org.junit.jupiter.api.Test;
 class JobStoragesTest {
   @Test
   void aMissingAccountRefusesASubmissionButOnlyDelaysAnAcceptedJob() {
-    NodeConfig config = NodeConfig.of(Map.of(ConfigKeys.STATE_URI.name(), "file:///state", ConfigKeys.ISOLATE_USERS.name(), "true"));
+    NodeConfig config =
+        NodeConfig.of(
+            Map.of(
+                ConfigKeys.STATE_URI.name(),
+                "file:///state",
+                ConfigKeys.ISOLATE_USERS.name(),
+                "true"));
     StoragePath path = StoragePath.parse("file:///output");
     try (var storages = new JobStorages(config, new FileStorage())) {
-      assertThatThrownBy(() -> storages.getStorage("absent-user").exists(path)).isNotInstanceOf(StorageUnavailableException.class).hasMessageContaining("has no OS account");
-      assertThatThrownBy(() -> storages.getStorageForAcceptedJob("absent-user").exists(path)).isInstanceOf(StorageUnavailableException.class).hasMessageContaining("has no OS account");
+      assertThatThrownBy(() -> storages.getStorage("absent-user").exists(path))
+          .isNotInstanceOf(StorageUnavailableException.class)
+          .hasMessageContaining("has no OS account");
+      assertThatThrownBy(() -> storages.getStorageForAcceptedJob("absent-user").exists(path))
+          .isInstanceOf(StorageUnavailableException.class)
+          .hasMessageContaining("has no OS account");
     }
   }
 }

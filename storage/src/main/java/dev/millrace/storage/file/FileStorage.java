@@ -216,7 +216,8 @@ public final class FileStorage implements Storage {
     StoragePath parent = directory.getParent();
     try {
       if (!Files.getAttribute(toLocalPath(directory), "unix:dev")
-          .equals(Files.getAttribute(toLocalPath(parent), "unix:dev")) || LinuxAttributes.isMountRoot(directory.path())) {
+              .equals(Files.getAttribute(toLocalPath(parent), "unix:dev"))
+          || LinuxAttributes.isMountRoot(directory.path())) {
         return Optional.of("a mount point");
       }
       return LinuxAttributes.isEncrypted(directory.path())
@@ -232,7 +233,8 @@ public final class FileStorage implements Storage {
   @Override
   public boolean canDeleteEntries(StoragePath directory) throws StorageException {
     try {
-      return LinuxAttributes.isAccessible(toLocalPath(directory)) || LinuxAttributes.isOwnedByCaller(toLocalPath(directory));
+      return LinuxAttributes.isAccessible(toLocalPath(directory))
+          || LinuxAttributes.isOwnedByCaller(toLocalPath(directory));
     } catch (IOException e) {
       throw translateException(directory, e);
     }
@@ -326,7 +328,9 @@ public final class FileStorage implements Storage {
   private static Optional<FileStatus> findCachedStatus(StoragePath path) throws StorageException {
     Optional<FileStatus> status = readStatus(path, LinkOption.NOFOLLOW_LINKS);
     boolean possiblyLink = status.isPresent() && status.get().kind() == FileStatus.Kind.OTHER;
-    return possiblyLink && Files.isSymbolicLink(toLocalPath(path)) ? readStatus(path).or(() -> status).map(FileStatus::markAsLink) : status;
+    return possiblyLink && Files.isSymbolicLink(toLocalPath(path))
+        ? readStatus(path).or(() -> status).map(FileStatus::markAsLink)
+        : status;
   }
 
   private static Optional<FileStatus> readStatus(StoragePath path, LinkOption... options)

@@ -14,7 +14,8 @@ import org.apache.hadoop.security.AccessControlException;
 final class HdfsReplacement {
   private HdfsReplacement() {}
 
-  static boolean canDeleteEntries(DistributedFileSystem fileSystem, Path directory) throws IOException {
+  static boolean canDeleteEntries(DistributedFileSystem fileSystem, Path directory)
+      throws IOException {
     try {
       fileSystem.access(directory, FsAction.ALL);
       return true;
@@ -24,7 +25,8 @@ final class HdfsReplacement {
     }
   }
 
-  static void copyReplication(DistributedFileSystem fileSystem, Path source, Path target) throws IOException {
+  static void copyReplication(DistributedFileSystem fileSystem, Path source, Path target)
+      throws IOException {
     var expected = (HdfsFileStatus) fileSystem.getFileStatus(source);
     var actual = (HdfsFileStatus) fileSystem.getFileStatus(target);
     if (expected.getStoragePolicy() != actual.getStoragePolicy()) {
@@ -41,7 +43,9 @@ final class HdfsReplacement {
     } catch (QuotaExceededException e) {
       // The job itself holds the space, so waiting would not free it.
       throw new StorageException(
-          "Cannot keep the replication %d of %s: %s".formatted(expected.getReplication(), source, e.getMessage()), e);
+          "Cannot keep the replication %d of %s: %s"
+              .formatted(expected.getReplication(), source, e.getMessage()),
+          e);
     }
   }
 }

@@ -236,12 +236,17 @@ public final class HdfsStorage implements Storage {
 
   @Override
   public boolean canDeleteEntries(StoragePath directory) throws StorageException {
-    return callHadoop(directory, () -> HdfsReplacement.canDeleteEntries(fileSystem, toHadoopPath(directory)));
+    return callHadoop(
+        directory, () -> HdfsReplacement.canDeleteEntries(fileSystem, toHadoopPath(directory)));
   }
 
   @Override
   public void copyReplication(StoragePath source, StoragePath target) throws StorageException {
-    runHadoop(source, () -> HdfsReplacement.copyReplication(fileSystem, toHadoopPath(source), toHadoopPath(target)));
+    runHadoop(
+        source,
+        () ->
+            HdfsReplacement.copyReplication(
+                fileSystem, toHadoopPath(source), toHadoopPath(target)));
   }
 
   @Override

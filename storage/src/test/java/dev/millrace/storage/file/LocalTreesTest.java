@@ -23,7 +23,10 @@ class LocalTreesTest {
     public static void main(String[] arguments) {
       Path table = Path.of("table").toAbsolutePath();
       assertThatThrownBy(() -> LocalTrees.deleteTree(table)).isInstanceOf(IOException.class);
-      assertThatThrownBy(() -> OutputPathChecker.checkReplaceable(new FileStorage(), StoragePath.of(table), List.of()))
+      assertThatThrownBy(
+              () ->
+                  OutputPathChecker.checkReplaceable(
+                      new FileStorage(), StoragePath.of(table), List.of()))
           .hasMessageContaining("a mount point");
     }
   }
@@ -40,15 +43,29 @@ class LocalTreesTest {
   @Test
   void neitherDeletesNorReplacesThroughABindMount() throws Exception {
     String unshare = "unshare --map-root-user --mount ";
-    assumeTrue(new ProcessBuilder("sh", "-c", unshare + "true").start().waitFor() == 0, "no mount namespaces");
-    Path part = Files.createFile(Files.createDirectory(directory.resolve("archive")).resolve("part-00000"));
+    assumeTrue(
+        new ProcessBuilder("sh", "-c", unshare + "true").start().waitFor() == 0,
+        "no mount namespaces");
+    Path part =
+        Files.createFile(Files.createDirectory(directory.resolve("archive")).resolve("part-00000"));
     Files.createDirectories(directory.resolve("table/day=1"));
     Path log = directory.resolve("log");
 
     int exitCode =
-        new ProcessBuilder("sh", "-c", unshare + "sh -c 'mount --bind archive table/day=1 && \"$@\"' sh \"$@\"", "sh",
-                System.getProperty("java.home") + "/bin/java", "-cp", System.getProperty("java.class.path"), BindMountCheck.class.getName())
-            .directory(directory.toFile()).redirectErrorStream(true).redirectOutput(log.toFile()).start().waitFor();
+        new ProcessBuilder(
+                "sh",
+                "-c",
+                unshare + "sh -c 'mount --bind archive table/day=1 && \"$@\"' sh \"$@\"",
+                "sh",
+                System.getProperty("java.home") + "/bin/java",
+                "-cp",
+                System.getProperty("java.class.path"),
+                BindMountCheck.class.getName())
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start()
+            .waitFor();
 
     assertThat(part).exists();
     assertThat(exitCode).as("%s", Files.readString(log)).isZero();

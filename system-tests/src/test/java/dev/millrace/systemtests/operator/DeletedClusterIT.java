@@ -12,7 +12,8 @@ import org.junit.jupiter.api.io.TempDir;
 class DeletedClusterIT {
   @Test
   void finishesTheDeletionOfAReplacedOutput(@TempDir Path directory) throws Exception {
-    try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
+    var cluster = new StartedCluster(directory.resolve("cluster"));
+    try {
       cluster.startNodes("--workers", 1);
       var job = new GatedJob(directory, "job");
       job.openGate();
@@ -29,6 +30,8 @@ class DeletedClusterIT {
 
       assertThat(renamed).doesNotExist();
       assertThat(active).exists();
+    } finally {
+      Cli.runCommand("cluster", "stop", "--dir", cluster.directory());
     }
   }
 }
