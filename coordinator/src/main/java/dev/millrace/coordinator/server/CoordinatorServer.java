@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.server;
 
+import dev.millrace.protocol.message.LeaderClaim;
 import dev.millrace.coordinator.core.StateMachine;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.log.LeadershipLostException;
@@ -35,7 +36,8 @@ public final class CoordinatorServer implements AutoCloseable {
   private final ServerConfig config;
   private final Storage storage = new RoutingStorage();
   private final JobStorages jobStorages;
-  private final Role role;
+  private final ClusterKeys keys;
+private final Role role;
   private final Standby standby;
   private final MessageServer controlServer;
   private final LeaderInfo identity;
@@ -50,7 +52,8 @@ public final class CoordinatorServer implements AutoCloseable {
       throws IOException {
     config = ServerConfig.from(nodeConfig);
     jobStorages = new JobStorages(nodeConfig, storage);
-    role = new Role(config);
+    this.keys = keys;
+role = new Role(config);
     standby =
         new Standby(
             config,
@@ -142,9 +145,10 @@ public final class CoordinatorServer implements AutoCloseable {
       try {
         backoff.sleepUnlessCancelled(delayMillis);
         delayMillis = config.getLogHeartbeatMillis() / 2;
-        try (Leader leader =
-            new Leader(
-                config, storage, jobStorages, standby.awaitElection(identity, starting, backoff))) {
+        Standby.Election election = standby.awaitElection(identity, starting, backoff);
+        LeaderClaim claim = LeaderClaim.newBuilder().setFence(election.writer().getFirstPosition()).setHttpUrl(identity.getHttpUrl()).build();
+        try (Leader leader = new Leader(config, storage, jobStorages, election);
+            var _ = new TakeoverAnnouncer(election.predecessor(), claim, keys)) {
           LOG.info("Coordinator {} is the leader", identity.getCoordinatorId());
           role.becomeLeader(leader, identity.getHttpUrl());
           eventLoops.add(leader.getEventLoopThread());

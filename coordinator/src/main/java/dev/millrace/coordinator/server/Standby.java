@@ -36,7 +36,7 @@ final class Standby {
   private static final int MAX_FAILED_REPLAYS = 3;
 
   /** A fenced log and the state that it holds. */
-  record Election(StateMachine machine, LogWriter writer) {}
+  record Election(StateMachine machine, LogWriter writer, @Nullable LeaderInfo predecessor) {}
 
   private final ServerConfig config;
   private final ClusterKeys keys;
@@ -96,7 +96,7 @@ final class Standby {
           knownEnd = () -> end;
         }
         knownEnd = writer::getPosition;
-        return new Election(machine, writer);
+        return new Election(machine, writer, reader.getLeader().orElse(null));
       } catch (PathNotFoundException e) {
         LOG.info("Replaying the log from its newest snapshot: {}", e.getMessage());
         backoff.sleepUnlessCancelled(POLL_INTERVAL_MILLIS);

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.server;
 
+import dev.millrace.protocol.message.Heartbeat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -348,6 +349,39 @@ class CoordinatorServerTest {
   void unusableStateDirectoryFailsTheStart() throws IOException {
     Files.createFile(directory.resolve("state"));
     assertThatThrownBy(startServer("first")::awaitFailure).hasMessageContaining("Not a directory");
+  }
+
+  @Test
+  void leaderWithoutItsLogAnswersUntilASuccessorLeads() throws Exception {
+    Path mount = Files.createSymbolicLink(directory.resolve("mount"), directory);
+    NodeConfig config =
+        NodeConfig.of(
+            Map.of(
+                ConfigKeys.STATE_URI.name(), mount.resolve("state").toString(),
+                ConfigKeys.CONTROL_PORT.name(), "0",
+                ConfigKeys.TAKEOVER_TIMEOUT_MILLIS.name(), "300"));
+    servers.add(CoordinatorServer.start(config, keys, "first"));
+    CoordinatorServer first = awaitLeader(servers.getFirst(), "first");
+    try (var worker = registerWorker(first)) {
+      assertThat(worker.receive().hasRegistered()).isTrue();
+      // Each access through a link to itself fails with ELOOP.
+      Files.move(Files.createSymbolicLink(directory.resolve("loop"), mount), mount, StandardCopyOption.ATOMIC_MOVE);
+      WorkerMessage.Builder heartbeat = WorkerMessage.newBuilder();
+      heartbeat.getHeartbeatBuilder().getLeaderBuilder().setHttpUrl("predecessor");
+      do {
+        worker.send(heartbeat.build());
+        worker.send(WorkerMessage.newBuilder().setHeartbeat(Heartbeat.getDefaultInstance()).build());
+      } while (!worker.receive().getPing().getNeedsSuccessorProbe());
+      assertThat(first.getService().call(new Request.ListJobs())).isEmpty();
+
+      awaitLeader(startServer("second", 1_000), "second");
+
+      assertThat(awaitLeader(first, "second").getService().getLeadership().leading()).isFalse();
+      assertThatThrownBy(() -> first.getService().call(new Request.ListJobs())).isInstanceOf(NotLeaderException.class);
+    }
+    try (var worker = registerWorker(first)) {
+      assertThat(worker.receive().getRefused().getNotLeader()).isTrue();
+    }
   }
 
   private CoordinatorServer startServer(String httpUrl) throws IOException {

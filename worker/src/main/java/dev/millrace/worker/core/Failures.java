@@ -24,6 +24,9 @@ public final class Failures {
   public static final AttemptFailure GROUP_ABORTED =
       create(FailureCause.GROUP_ABORTED, "another partition of its group failed");
 
+  /** The exit code of a JVM that cannot initialize, for example because of an invalid option. */
+  public static final int FAILED_START_EXIT_CODE = 1;
+
   // What -XX:+ExitOnOutOfMemoryError prints before the JVM exits.
   private static final Pattern OUT_OF_MEMORY =
       Pattern.compile("Terminating due to (java.lang.OutOfMemoryError.*)");
@@ -65,13 +68,21 @@ public final class Failures {
   }
 
   /** The message is one line, because a job's status shows no more. */
-  static AttemptFailure describeFailedStart(int exitCode, String output, boolean isPermanent) {
-    return create(
-        isPermanent ? FailureCause.NO_EXECUTOR : FailureCause.WORKER_FAULT,
+  static AttemptFailure describeFailedStart(int exitCode, String output, boolean isPermanent, boolean hasJobHeapSize) {
+    FailureCause cause = FailureCause.WORKER_FAULT;
+    String advice = "";
+    if (isPermanent) {
+      cause = FailureCause.NO_EXECUTOR;
+      advice = ", and none has ever started; check worker.executor-options";
+    } else if (hasJobHeapSize && exitCode == FAILED_START_EXIT_CODE) {
+      cause = FailureCause.RESOURCE_ERROR;
+      advice = " with the job's --task-memory; compare it with worker.executor-options";
+    }
+    return create(cause,
         "cannot start an executor (exit code %d)%s: %s"
             .formatted(
                 exitCode,
-                isPermanent ? ", and none has ever started; check worker.executor-options" : "",
+                advice,
                 output.strip().replaceAll("\\s*\\R\\s*", " ")));
   }
 

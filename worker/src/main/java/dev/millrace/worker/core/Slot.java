@@ -71,6 +71,9 @@ final class Slot implements ExecutorStarter.Listener {
   private @Nullable LocalGroup group;
   private boolean closed;
 
+/** Whether the executor was killed because it did not become ready. */
+private boolean hasStartTimedOut;
+
   /**
    * Starts an executor with the heap size of {@code job}, or else with {@code defaultHeapBytes}.
    */
@@ -242,6 +245,7 @@ final class Slot implements ExecutorStarter.Listener {
     if (state == State.STARTING) {
       timeouts.addSilence(elapsedMillis);
       if (timeouts.hasStartTimedOut()) {
+hasStartTimedOut = true;
         killExecutor();
       }
     } else if (state == State.READY && current != null && current.isSent) {
@@ -372,14 +376,16 @@ final class Slot implements ExecutorStarter.Listener {
     if (closed) {
       return;
     }
-    boolean hasStarted = state != State.STARTING;
+    boolean hasStarted = state != State.STARTING && !hasStartTimedOut;
+hasStartTimedOut = false;
     boolean hasRunOtherJobs = executor.getDefinedJobCount() > 1;
     long heapBytes = executor.heapBytes;
     LocalGroup current = group;
     state = State.STARTING;
     timeouts.resetSilence();
     executor = startExecutor(current == null ? null : current.job);
-    if (current == null || (hasStarted && !current.isSent)) {
+    // A failed start with another job's heap size says nothing about this job.
+    if (current == null || (!current.isSent && (hasStarted || heapBytes != executor.heapBytes))) {
       return;
     }
     LocalAttempt cause = current.current;
@@ -390,7 +396,7 @@ final class Slot implements ExecutorStarter.Listener {
                     cause.pendingFailure, () -> Failures.describeExit(exitCode, output, heapBytes)),
                 cause.progress.getDataDescription())
             : Failures.describeFailedStart(
-                exitCode, output, environment.executors().isPermanentlyFailing());
+                exitCode, output, environment.executors().isPermanentlyFailing(), heapBytes != defaultHeapBytes);
     boolean isRepeated =
         (isCausedByGroup(current, failure)
                 || (failure.getCause() == FailureCause.MEMORY_LIMIT && hasRunOtherJobs))

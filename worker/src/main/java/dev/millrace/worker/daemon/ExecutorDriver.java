@@ -26,8 +26,7 @@ import org.slf4j.LoggerFactory;
 final class ExecutorDriver implements ExecutorStarter {
   private static final Logger LOG = LoggerFactory.getLogger(ExecutorDriver.class);
 
-  /** The exit code of a JVM that cannot initialize, for example because of an invalid option. */
-  private static final int FAILED_START_EXIT_CODE = 1;
+  
 
   /** A slot tries about once a second, and a damaged start-up cache fails only its first try. */
   private static final int MAX_FAILED_START_SECONDS = 10;
@@ -65,7 +64,10 @@ final class ExecutorDriver implements ExecutorStarter {
             if (report.hasFailure() && Failures.isPossibleDiskFailure(report.getFailure())) {
               disks.refreshHealth();
             }
-            ExecutorReport accepted =
+            if (report.hasFailure() && (Failures.isPossibleDiskFailure(report.getFailure()) || report.getFailure().getCause() == FailureCause.WORKER_FAULT)) {
+  disks.avoidNearlyFullDisks();
+}
+ExecutorReport accepted =
                 report.hasResult()
                     ? takeMapOutput(report, () -> hasExited ? null : listener.planOutputMove())
                     : report;
@@ -80,7 +82,7 @@ final class ExecutorDriver implements ExecutorStarter {
           @Override
           public void onExit(int exitCode) {
             hasExited = true;
-            if (exitCode == FAILED_START_EXIT_CODE
+            if (exitCode == Failures.FAILED_START_EXIT_CODE
                 && failedStartSeconds.size() < MAX_FAILED_START_SECONDS) {
               failedStartSeconds.add(TimeUnit.NANOSECONDS.toSeconds(System.nanoTime()));
             }

@@ -123,13 +123,15 @@ public final class WorkerDaemon implements AutoCloseable {
 
   /** Outlasts the disk thread, which would otherwise wait forever for a disk that has just hung. */
   private void runMaintenance() {
+var carriers = new CarrierMonitor();
     try {
       while (!diskThread.awaitTermination(MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
         if (disks.probeDisks(MAINTENANCE_INTERVAL_MILLIS)) {
           events.runEvent(this::moveHomeDirectory);
           installer.abandonInstallationsOnFailedDisks();
         }
-        shuffleServer.closeIdleConnections();
+        carriers.adjustCarriers();
+shuffleServer.closeIdleConnections();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

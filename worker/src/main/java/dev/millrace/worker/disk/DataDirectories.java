@@ -1,5 +1,8 @@
 package dev.millrace.worker.disk;
 
+import java.util.function.ToLongFunction;
+import java.util.HashSet;
+import java.util.Set;
 import dev.millrace.storage.IoErrors;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,12 +21,18 @@ import org.slf4j.LoggerFactory;
 public final class DataDirectories implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectories.class);
 
+  /** This much holds the largest archive that a job may unpack. */
+  private static final long AMPLE_FREE_BYTES = 16L << 30;
+
   private final List<DataDirectory> directories;
+  private final ToLongFunction<DataDirectory> freeBytes;
+private final Set<DataDirectory> nearlyFullDirectories = new HashSet<>();
   private List<DataDirectory> failedDirectories = List.of();
   private volatile List<DataDirectory> healthyDirectories;
   private volatile DataDirectory home;
 
-  private DataDirectories(List<DataDirectory> directories) {
+  DataDirectories(List<DataDirectory> directories, ToLongFunction<DataDirectory> freeBytes) {
+this.freeBytes = freeBytes;
     this.directories = List.copyOf(directories);
 
     healthyDirectories = this.directories;
@@ -47,7 +56,7 @@ public final class DataDirectories implements AutoCloseable {
     for (IOException failure : failures) {
       LOG.warn("Starting without a data directory: {}", IoErrors.describeFailure(failure));
     }
-    return new DataDirectories(directories);
+    return new DataDirectories(directories, DataDirectory::getFreeBytes);
   }
 
   public DataDirectory getHome() {
@@ -65,6 +74,11 @@ public final class DataDirectories implements AutoCloseable {
 
   public boolean isOnFailedDisk(Path file) {
     return healthyDirectories.stream().noneMatch(healthy -> file.startsWith(healthy.getRoot()));
+  }
+
+  /** Like {@link #isOnFailedDisk}, this is false for the last directory that was healthy. */
+  public boolean isOnHungDisk(Path file) {
+    return healthyDirectories.size() < directories.size() && isOnFailedDisk(file) && getHealth(file).isHung();
   }
 
   public DiskHealth getHealth(Path file) {
@@ -87,6 +101,20 @@ public final class DataDirectories implements AutoCloseable {
   /** For an operation of {@link #runUnlessHung}. The timeouts apply to each file separately. */
   public void deleteRecursively(Path path) {
     LocalFiles.deleteRecursively(path, findQueue(path)::recordProgress);
+  }
+
+  /**
+   * Called after a failure that a lack of space may have caused, which the small write probe would
+   * not show. The nearly full directories then count as failed for as long as they stay so.
+   */
+  public synchronized void avoidNearlyFullDisks() {
+    nearlyFullDirectories.addAll(directories);
+  }
+
+  /** Lists those that lack ample space, and have under half of what another one has. */
+  private List<DataDirectory> listNearlyFull(List<DataDirectory> writable) {
+    long maxFreeBytes = writable.stream().mapToLong(freeBytes).max().orElse(0);
+    return writable.stream().filter(directory -> freeBytes.applyAsLong(directory) < Math.min(AMPLE_FREE_BYTES, maxFreeBytes / 2)).toList();
   }
 
   public boolean hasHungDisk() {
@@ -118,6 +146,10 @@ public final class DataDirectories implements AutoCloseable {
     failedDirectories = failed;
     if (allSuspect) {
       return false;
+    }
+    nearlyFullDirectories.retainAll(listNearlyFull(healthy));
+    if (nearlyFullDirectories.size() < healthy.size()) { // Probes change the free bytes concurrently.
+      healthy.removeAll(nearlyFullDirectories);
     }
     healthyDirectories = List.copyOf(healthy);
     if (healthy.contains(home)) {

@@ -1,5 +1,7 @@
 package dev.millrace.worker.executor;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
 import dev.millrace.engine.javajob.JdkRegistries;
 import dev.millrace.protocol.config.ByteSizes;
 import dev.millrace.protocol.message.JobKey;
@@ -27,7 +29,8 @@ final class LeakDetector {
   private static final int VIRTUAL_THREAD_POLL_COUNT = 100;
 
   private final ThreadGroup taskThreads;
-  private int endedJobCount;
+  private final Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+private int endedJobCount;
   private @Nullable JobKey previousJob;
 
   /** Creates a detector. Threads that user code starts inherit the group {@code taskThreads}. */
@@ -37,6 +40,9 @@ final class LeakDetector {
 
   /** Called before each attempt. A job that can have changed the JVM shares it with no other. */
   Optional<String> findConflict(ExecutorJob job) {
+    if (!Files.isDirectory(temporaryDirectory)) { // Only the worker can create it for this user.
+      return Optional.of("its temporary directory " + temporaryDirectory + " was deleted");
+    }
     boolean isSameJob = Objects.equals(job.definition.getJob(), previousJob);
     previousJob = job.definition.getJob();
     return isSameJob

@@ -145,6 +145,26 @@ final class DataDirectoryTest {
     }
   }
 
+  @Test
+  void aFailureMovesTheHomeOffANearlyFullDiskUntilThatHasSpace() throws IOException {
+    DataDirectory first = DataDirectory.open(root.resolve("first"));
+    DataDirectory second = DataDirectory.open(root.resolve("second"));
+    var firstFreeBytes = new AtomicInteger(2 << 20);
+    try (var disks = new DataDirectories(List.of(first, second), disk -> disk.equals(first) ? firstFreeBytes.get() : 1 << 30)) {
+      assertThat(disks.probeDisks(0)).isFalse();
+
+      disks.avoidNearlyFullDisks();
+      assertThat(disks.probeDisks(0)).isTrue();
+      assertThat(disks.getHome()).isEqualTo(second);
+      assertThat(disks.listHealthy()).containsExactly(second);
+
+      firstFreeBytes.set(1 << 29);
+      disks.probeDisks(0);
+      assertThat(disks.listHealthy()).containsExactly(first, second);
+      disks.refreshHealth(); // No probe may outlive the directories.
+    }
+  }
+
   private AttemptEnded addOutput(JobPaths paths, int mapIndex) throws IOException {
     AttemptId attempt = Fixtures.createAttempt(job, TaskKind.MAP, mapIndex, 0);
     Files.write(paths.getMapOutputFile(attempt), new byte[5]);

@@ -1,5 +1,7 @@
 package dev.millrace.worker.shuffle;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.api.Emitter;
@@ -82,7 +84,8 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
   final BlockingQueue<OutputLost> losses = new LinkedBlockingQueue<>();
   final BlockingQueue<String> failures = new LinkedBlockingQueue<>();
 
-  volatile Consumer<int[]> segmentListener = _ -> {};
+  final Set<Path> hungFiles = ConcurrentHashMap.newKeySet();
+volatile Consumer<int[]> segmentListener = _ -> {};
 
   private final Path directory;
   private final Storage storage = new RoutingStorage();
@@ -105,7 +108,7 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
   Server startServer(String workerId) throws IOException {
 
     ShuffleServer server =
-        ShuffleServer.bind(new HostPort("127.0.0.1", 0), workerId, 2, _ -> false);
+        ShuffleServer.bind(new HostPort("127.0.0.1", 0), workerId, 2, hungFiles::contains, hungFiles::contains);
     servers.add(server);
     server.startAccepting((_, _) -> CoordinatorMessage.getDefaultInstance());
     return new Server(

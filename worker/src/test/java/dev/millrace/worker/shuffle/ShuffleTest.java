@@ -403,6 +403,22 @@ final class ShuffleTest {
     }
   }
 
+  @Test
+  void anOutputOnAHungDiskIsLostWithoutBeingOpened() throws Exception {
+    try (var hung = new ShuffleHarness(directory, 1, 1, false)) {
+      ShuffleHarness.Server server = hung.startServer("hung");
+      hung.hungFiles.add(hung.runMap(server, 0, 0, "a\told\n"));
+      hung.publishLocation(server.source(), 0, 0);
+      CompletableFuture<String> rows = hung.startReduce(0);
+
+      assertThat(hung.losses.take().getMessage()).contains("does not respond");
+
+      hung.runMap(server, 0, 1, "a\tnew\n");
+      hung.publishLocation(server.source(), 0, 1);
+      assertThat(rows.get()).isEqualTo("a\tnew\n");
+    }
+  }
+
   private static TransferTotal findTransfer(PartitionFetcher fetcher, String workerId) {
     return fetcher.listTransfers().stream()
         .filter(total -> total.getPeerWorkerId().equals(workerId))

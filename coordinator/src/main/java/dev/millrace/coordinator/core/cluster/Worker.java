@@ -267,7 +267,11 @@ public final class Worker extends Attachable {
     outbox.sendMessage(connectionId, message);
   }
 
-  public void recordFreeDisk(long byteCount) {
+  public long getFreeDiskBytes() {
+return freeDiskBytes;
+}
+
+public void recordFreeDisk(long byteCount) {
     freeDiskBytes = byteCount;
   }
 

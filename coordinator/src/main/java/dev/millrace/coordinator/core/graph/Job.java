@@ -50,6 +50,9 @@ public final class Job extends Attachable {
 
   private Hold hold = Hold.NONE;
 
+/** The job to which it has yielded the workers' disks. It starts no attempt meanwhile. */
+private @Nullable Job suspendingJob;
+
   /** The maps whose output reducers can fetch, even if only from a slow worker. */
   private int availableOutputCount;
 
@@ -120,7 +123,11 @@ public final class Job extends Attachable {
     return hold;
   }
 
-  public int getAvailableOutputCount() {
+  public @Nullable Job getSuspendingJob() {
+return suspendingJob;
+}
+
+public int getAvailableOutputCount() {
     return availableOutputCount;
   }
 
@@ -195,7 +202,7 @@ public final class Job extends Attachable {
 
   /** Returns the stage from which the job's next attempt comes, or null if it needs no slot. */
   public @Nullable Stage findRunnableStage() {
-    if (hold == Hold.ALL_TASKS) {
+    if (hold == Hold.ALL_TASKS || suspendingJob != null) {
       return null;
     }
     if (needsMapOutput() && !maps.getPending().isEmpty()) {
@@ -260,7 +267,11 @@ public final class Job extends Attachable {
     hold = newHold;
   }
 
-  void addHeldSlots(int count) {
+  void setSuspendingJob(@Nullable Job other) {
+suspendingJob = other;
+}
+
+void addHeldSlots(int count) {
     heldSlotCount += count;
   }
 

@@ -8,6 +8,9 @@ public final class JobWorker {
   private static final long MAX_BACKOFF_MILLIS = 3_000;
   private static final int MAX_BACKOFF_DOUBLINGS = 10;
 
+  private static final long MIN_EXCLUSION_MILLIS = 5_000;
+  private static final long MAX_EXCLUSION_MILLIS = 40_000;
+
   private final Job job;
   private final Worker worker;
 
@@ -20,8 +23,11 @@ public final class JobWorker {
 
   private long backoffUntilMillis;
 
-  /** The worker does not share the job's paths, or cannot start any executor. */
-  private boolean isExcluded;
+  /** The worker does not share the job's paths, or cannot start any executor. Either may be
+   * temporary, so the job tries it again after this time. It is 0 unless the worker is excluded. */
+  private long exclusionMillis;
+
+  private long exclusionStartMillis;
 
   JobWorker(Job job, Worker worker) {
     this.job = job;
@@ -50,7 +56,12 @@ public final class JobWorker {
   }
 
   public boolean isExcluded() {
-    return isExcluded;
+    return exclusionMillis > 0;
+  }
+
+  /** Returns whether {@code assignment} can still show that the exclusion's cause has ended. */
+  public boolean isRetryingExclusion(Assignment assignment) {
+    return isExcluded() && assignment.getStartMillis() > exclusionStartMillis;
   }
 
   public int countFinishedAttempts(Stage stage) {
@@ -58,7 +69,7 @@ public final class JobWorker {
   }
 
   public boolean acceptsAttempts(long nowMillis) {
-    return !isExcluded && backoffUntilMillis <= nowMillis;
+    return exclusionStartMillis + exclusionMillis <= nowMillis && backoffUntilMillis <= nowMillis;
   }
 
   /** Backs off, so that a crash loop leaves the slots to other jobs. */
@@ -68,14 +79,18 @@ public final class JobWorker {
     backoffUntilMillis = nowMillis + Math.min(MIN_BACKOFF_MILLIS << doublings, MAX_BACKOFF_MILLIS);
   }
 
-  public void markExcluded() {
-    isExcluded = true;
+  public void markExcluded(long nowMillis) {
+    if (nowMillis >= exclusionStartMillis + exclusionMillis) {
+      exclusionMillis = Math.clamp(2 * exclusionMillis, MIN_EXCLUSION_MILLIS, MAX_EXCLUSION_MILLIS);
+    }
+    exclusionStartMillis = nowMillis;
   }
 
   void recordSuccess(Stage stage, long nowMillis) {
     worker.countSuccess();
     job.recordSuccess(this, nowMillis);
     consecutiveFailureCount = 0;
+exclusionMillis = 0;
     finishedCounts[stage.getKind().getNumber()]++;
   }
 

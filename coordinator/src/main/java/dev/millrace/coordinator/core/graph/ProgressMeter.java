@@ -227,6 +227,13 @@ public final class ProgressMeter {
     return true;
   }
 
+  void restartFetch(long nowMillis) {
+    startStep(nowMillis);
+    processedBytes = 0;
+    lastReportMillis = nowMillis;
+    lastReceiptMillis = nowMillis;
+  }
+
   void startStep(long startMillis) {
     stepStartMillis = startMillis;
   }

@@ -42,6 +42,11 @@ public final class ProgressTracker {
     graph.activateMember(attempt);
     long nowMillis = clock.getActiveMillis();
     ProgressMeter meter = attempt.getProgress();
+    // Its worker has started it again in a new executor, so it needs the map outputs again.
+    if (report.getPhase() == AttemptPhase.FETCHING && !attempt.getStage().isMap() && !attempt.isFetching()) {
+      meter.restartFetch(nowMillis);
+      graph.setFetching(attempt, true);
+    }
     boolean hasFetched =
         report.getPhase() == AttemptPhase.REDUCING || report.getPhase() == AttemptPhase.FINISHING;
     boolean isWaiting =

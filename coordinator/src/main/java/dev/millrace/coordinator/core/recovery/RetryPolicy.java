@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.recovery;
 
+import java.util.stream.Stream;
 import dev.millrace.coordinator.core.cluster.Attachable;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Stopwatch;
@@ -168,7 +169,7 @@ public final class RetryPolicy {
             : UNSHARED_AFTER_PROGRESS_TIMEOUT_MILLIS;
     failures.unsharedWait.setRunning(
         job.excludesAllWorkers(cluster) && !job.getLedger().isComplete());
-    if (failures.unsharedWait.getElapsedMillis() > timeoutMillis) {
+    if (failures.unsharedWait.getElapsedMillis() > timeoutMillis && Stream.of(job.getMaps(), job.getReduces()).flatMap(stage -> stage.getRunning().stream()).noneMatch(attempt -> attempt.getJobWorker().isRetryingExclusion(attempt.getAssignment()))) {
       job.getListener().onFailure("No worker can run the job. " + failures.unsharedMessage);
     }
   }
@@ -268,7 +269,7 @@ public final class RetryPolicy {
   }
 
   private void excludeWorker(Attempt attempt, String message) {
-    attempt.getJobWorker().markExcluded();
+    attempt.getJobWorker().markExcluded(clock.getActiveMillis());
     attempt.getJob().getAttachment(failuresKey).unsharedMessage =
         "Worker " + attempt.getWorker().getId() + " reported: " + message;
   }

@@ -1,5 +1,8 @@
 package dev.millrace.coordinator.core.scheduling;
 
+import java.util.HashMap;
+import java.util.Map;
+import dev.millrace.coordinator.core.cluster.Attachable;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.cluster.BoundedScan;
@@ -40,6 +43,12 @@ final class Preemptor {
   // The limit on the running repeated maps that displace their job's reducers at any cost.
   private static final double MAX_DISPLACED_SLOT_FRACTION = 0.25;
   private static final int MIN_DISPLACEMENT_LIMIT = 4;
+
+  /** Small jobs of its rank leave a task alone once it has been preempted this often. */
+  private static final int MAX_PREEMPTIONS_FOR_SMALL_JOBS = 2;
+
+  private static final Attachable.Key<Map<Task, Integer>> PREEMPTION_COUNTS = new Attachable.Key<>(HashMap::new);
+private static final Attachable.Key<StorageProbes> STORAGE_PROBES = new Attachable.Key<>(StorageProbes::new);
 
   private final JobQueue queue;
   private final Cluster cluster;
@@ -159,14 +168,22 @@ final class Preemptor {
     // Queued assignments count too, because the worker would give the freed slots to them.
     List<Assignment> running = graph.listAssignments(worker);
     int missingCount = countSlots(running) + job.countSlots(worker) - worker.getSlotCount();
-    List<Assignment> victims = running.stream().filter(isVictim).sorted(victimOrder).toList();
+    StorageProbes probes = job.getAttachment(STORAGE_PROBES);
+    boolean preemptsOtherJobs = probes.allowsPreemption(job, worker, clock.getActiveMillis());
+    List<Assignment> victims = running.stream().filter(other -> preemptsOtherJobs || other.getJob().equals(job)).filter(isVictim).sorted(victimOrder).toList();
     // A map displaces its own reducer even if it then has to queue, or both could wait for ever.
     boolean isUseful =
         countSlots(victims) >= Math.max(1, missingCount)
             || victims.stream().anyMatch(victim -> victim.getJob().equals(job));
     Placement.Match match = isUseful ? placement.matchWorker(worker) : null;
-    for (int index = 0; match != null && missingCount > 0 && index < victims.size(); index++) {
+    if (match != null && preemptsOtherJobs) {
+probes.recordPreemption(job, clock.getActiveMillis());
+}
+for (int index = 0; match != null && missingCount > 0 && index < victims.size(); index++) {
       missingCount -= victims.get(index).getSlotCount();
+for (Attempt member : victims.get(index).listRunningMembers()) {
+  member.getJob().getAttachment(PREEMPTION_COUNTS).merge(member.getTask(), 1, Integer::sum);
+}
       graph.cancelAssignment(
           victims.get(index),
           AttemptState.PREEMPTED,
@@ -178,9 +195,7 @@ final class Preemptor {
   /** Requires a {@code victim} of another job. */
   private boolean mayPreempt(JobQueue.Entry entry, Assignment victim) {
     JobQueue.Entry holder = requireNonNull(queue.findEntry(victim.getJob()));
-    // A job whose attempts fail on storage would only waste the slots that it takes.
-    if (entry.job().isStorageUnavailable()
-        || (isProtectedByQuota(holder, entry) && !isWaitingForMaps(victim))) {
+    if (isProtectedByQuota(holder, entry) && !isWaitingForMaps(victim)) {
       return false;
     }
     return getRank(victim) < entry.demandRank()
@@ -204,7 +219,7 @@ final class Preemptor {
     if (holder.getRank() != entry.getRank()) {
       return false;
     }
-    if (entry.isFirstSmallJob() && !holder.job().isSmall()) {
+    if (entry.isFirstSmallJob() && !holder.job().isSmall() && victim.listRunningMembers().stream().allMatch(member -> holder.job().getAttachment(PREEMPTION_COUNTS).getOrDefault(member.getTask(), 0) < MAX_PREEMPTIONS_FOR_SMALL_JOBS)) {
       return true;
     }
     // The holder keeps at least as many slots as the other gets, so it cannot take them back.

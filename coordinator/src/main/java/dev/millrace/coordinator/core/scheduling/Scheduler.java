@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.core.scheduling;
 
+import dev.millrace.coordinator.core.recovery.DiskSpacePolicy;
+import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.HostEstimator;
 import dev.millrace.coordinator.core.cluster.LivenessMonitor;
@@ -65,7 +67,8 @@ public final class Scheduler {
   private final WinnerSelector winners;
   private final InventoryAdopter inventories;
   private final FetchFailurePolicy fetchFailures;
-  private final ExtraWorkGate gate;
+  private final DiskSpacePolicy diskSpace;
+private final ExtraWorkGate gate;
   private final BackupPolicy backups;
   private final SlowSourcePolicy slowSources;
   private final FailoverGrace grace;
@@ -97,7 +100,8 @@ public final class Scheduler {
     fetchFailures = new FetchFailurePolicy(clock, cluster, graph, catalog, gate);
     backups = new BackupPolicy(clock, cluster, liveness, graph, catalog, gate);
     slowSources = new SlowSourcePolicy(cluster, liveness, fetchFailures, catalog, gate);
-    grace = new FailoverGrace(config, clock, graph, gate);
+    diskSpace = new DiskSpacePolicy(outbox, clock, cluster, graph, catalog);
+grace = new FailoverGrace(config, clock, graph, gate);
     queue = new JobQueue(clock, cluster);
     assigner = new TaskAssigner(clock, cluster, estimator, graph, queue, scans, sampler);
     membership = new WorkerMembership(state, outbox, cluster, liveness, graph, catalog);
@@ -256,7 +260,9 @@ public final class Scheduler {
     return ReplicaAdvisor.chooseLogHosts(cluster, clock.getActiveMillis());
   }
 
-  public ClusterActivity describeCluster() {
+  
+
+public ClusterActivity describeCluster() {
     int busySlots =
         cluster.getWorkers().stream()
             .mapToInt(worker -> Math.min(worker.getAssignedSlotCount(), worker.getSlotCount()))
@@ -291,6 +297,7 @@ public final class Scheduler {
     for (Job job : graph.listJobs()) {
       job.runIsolated(() -> retries.checkPathsShared(job));
       job.runIsolated(() -> retries.checkTaskMemory(job));
+job.runIsolated(() -> diskSpace.checkSuspension(job));
       job.runIsolated(() -> queue.checkDeadline(job, ends));
       job.runIsolated(() -> times.logTimesIfDue(job));
       if (hasNewWorkers) {
@@ -339,11 +346,15 @@ public final class Scheduler {
     if (ended.hasResult()) {
       cluster.clearFault(attempt.getWorker(), Worker.Fault.LOCAL_FAILURE);
       assigner.onSuccess(attempt);
+diskSpace.onSuccess(attempt.getJob());
       progress.onSuccess(attempt, ended);
       times.onSuccess(attempt, ended);
       winners.onSuccess(attempt, ended.getResult());
     } else {
       retries.onFailure(attempt, ended.getFailure());
+if (ended.getFailure().getCause() == FailureCause.WORKER_FAULT) {
+diskSpace.onWorkerFault(attempt.getJob());
+}
     }
   }
 }

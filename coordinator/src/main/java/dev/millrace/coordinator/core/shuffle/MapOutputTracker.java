@@ -97,6 +97,20 @@ public final class MapOutputTracker implements GraphListener {
         .toList();
   }
 
+  /** Lists what each of the job's workers serves. */
+  public List<OutputHolder> listHolders(Job job) {
+    return job.getJobWorkers().stream().map(jobWorker -> requireNonNull(findHolder(job, jobWorker.getWorker()))).toList();
+  }
+
+  public long sumCopiedBytes(Job job) {
+    return getOutputs(job).copier.sumCopiedBytes();
+  }
+
+  /** Deletes the copies of the job's outputs, and makes no more. */
+  public void stopCopying(Job job) {
+    getOutputs(job).copier.stopCopying();
+  }
+
   private @Nullable MapOutputReplica findOutput(Task task) {
     return task.getStage().isMap() ? getOutputs(task.getJob()).published[task.getIndex()] : null;
   }

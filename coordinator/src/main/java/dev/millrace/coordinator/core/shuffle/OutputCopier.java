@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.shuffle;
 
+import java.util.List;
 import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Worker;
@@ -60,7 +61,9 @@ final class OutputCopier {
   /** By the published output. A copy is incomplete while that is in its source's sentOutputs. */
   private final Map<MapOutputReplica, OutputHolder> mirrors = new LinkedHashMap<>();
 
-  OutputCopier(Job job, Cluster cluster, ExtraWorkGate gate, TaskGraph graph) {
+  private boolean isStopped;
+
+OutputCopier(Job job, Cluster cluster, ExtraWorkGate gate, TaskGraph graph) {
     this.job = job;
     this.cluster = cluster;
     this.gate = gate;
@@ -94,7 +97,7 @@ final class OutputCopier {
 
   /** Has a published output copied, as soon as that is cheap enough and admitted. */
   void requestCopy(MapOutputReplica output) {
-    if (job.hasBackupsEnabled() && !mirrors.containsKey(output)) {
+    if (job.hasBackupsEnabled() && !isStopped && !mirrors.containsKey(output)) {
       output.holder().transfers.queuedOutputs.addFirst(output);
       startTransfers(output.holder().transfers);
     }
@@ -131,6 +134,16 @@ final class OutputCopier {
     if (mirror != null) {
       graph.sendCancel(mirror.getWorker(), output.id());
     }
+  }
+
+  long sumCopiedBytes() {
+    return mirrors.keySet().stream().mapToLong(MapOutputReplica::byteCount).sum();
+  }
+
+  void stopCopying() {
+    isStopped = true;
+    candidates.forEach(holder -> holder.transfers.queuedOutputs.clear());
+    List.copyOf(mirrors.keySet()).forEach(this::discardCopy);
   }
 
   /** Stops tracking the complete copy of {@code output}, but leaves its file. */

@@ -169,6 +169,14 @@ final class ModelAttempt {
     return reader.listTotals();
   }
 
+  void discardFetchedSegments() {
+    restartFetches();
+    fetchedMaps.clear();
+    fingerprint = 0;
+    phase = AttemptPhase.FETCHING;
+    phaseWorkMillis = 0;
+  }
+
   /** The worker has discarded its location list. */
   void restartFetches() {
     seenEntryCount = 0;

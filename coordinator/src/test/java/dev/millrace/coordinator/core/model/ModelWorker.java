@@ -69,7 +69,8 @@ public final class ModelWorker {
 
   public final String id;
   public final String host;
-  public double cpuSlowdown = 1;
+  public long diskCapacityBytes = 1L << 40;
+public double cpuSlowdown = 1;
   public double diskSlowdown = 1;
   public double linkSlowdown = 1;
 
@@ -161,6 +162,10 @@ public final class ModelWorker {
     sendMessage(WorkerMessage.newBuilder().setOutputLost(OutputLost.newBuilder().setAttempt(lost)));
   }
 
+  public long getFreeDiskBytes() {
+    return Math.max(0, diskCapacityBytes - finished.values().stream().mapToLong(ended -> ended.getResult().getMap().getStoredBytes()).sum());
+  }
+
   public long countCopies() {
     return finished.values().stream().filter(AttemptEnded::getIsCopy).count();
   }
@@ -187,6 +192,11 @@ public final class ModelWorker {
 
   Locations getLocations(JobKey job) {
     return locations.computeIfAbsent(job, _ -> new Locations());
+  }
+
+  /** Starts the first running reducer again, as after it has exhausted a used executor. */
+  public void repeatReducer() {
+    attempts.getFirst().discardFetchedSegments();
   }
 
   /** Stops the first running attempt, as if its executor had been suspended. */
@@ -304,7 +314,7 @@ public final class ModelWorker {
           WorkerMessage.newBuilder()
               .setHeartbeat(
                   Heartbeat.newBuilder()
-                      .setDiskActivity(takeDiskActivity())
+                      .setFreeDiskBytes(getFreeDiskBytes()).setDiskActivity(takeDiskActivity())
                       .addAllTransfers(
                           transfers.values().stream().map(TransferTotal.Builder::build).toList())
                       .addAllAttempts(

@@ -32,7 +32,7 @@ record FetchHandler(
     JobOutputs outputs,
     RequestedRanges requestedRanges,
     ChunkLoader chunkLoader,
-    Predicate<Path> isOnFailedDisk) {
+    Predicate<Path> isOnFailedDisk, Predicate<Path> isOnHungDisk) {
   private static final Logger LOG = LoggerFactory.getLogger(FetchHandler.class);
 
   private static final int CHUNK_BYTES = ChunkLoader.MAX_CHUNK_BYTES;
@@ -89,6 +89,9 @@ record FetchHandler(
     MapOutputFile file = null;
     long[] offsets;
     try {
+      if (isOnHungDisk.test(output.getFile())) {
+        throw new IOException("the disk with " + output.getFile() + " does not respond");
+      }
       file = MapOutputFile.open(output.getFile());
       offsets = locateSegments(file, output, request);
     } catch (IOException e) {

@@ -70,6 +70,7 @@ public final class ShuffleServer implements AutoCloseable {
   private final ServerSocketChannel serverChannel;
   private final String workerId;
   private final Predicate<Path> isOnFailedDisk;
+private final Predicate<Path> isOnHungDisk;
   private final MergeExecutor mergeThreads;
   private final ChunkLoader chunkLoader = new ChunkLoader();
   private final Map<JobKey, FetchHandler> jobs = new ConcurrentHashMap<>();
@@ -80,8 +81,9 @@ public final class ShuffleServer implements AutoCloseable {
       ServerSocketChannel serverChannel,
       String workerId,
       int mergeThreadCount,
-      Predicate<Path> isOnFailedDisk) {
-    this.isOnFailedDisk = isOnFailedDisk;
+      Predicate<Path> isOnFailedDisk, Predicate<Path> isOnHungDisk) {
+this.isOnHungDisk = isOnHungDisk;
+this.isOnFailedDisk = isOnFailedDisk;
     this.serverChannel = serverChannel;
     this.workerId = workerId;
     mergeThreads = new MergeExecutor(mergeThreadCount, MAX_MERGE_MEMORY_BYTES);
@@ -91,8 +93,7 @@ public final class ShuffleServer implements AutoCloseable {
    * Binds {@code address}. All jobs together run at most {@code mergeThreadCount} merges at once.
    */
   public static ShuffleServer bind(
-      HostPort address, String workerId, int mergeThreadCount, Predicate<Path> isOnFailedDisk)
-      throws IOException {
+      HostPort address, String workerId, int mergeThreadCount, Predicate<Path> isOnFailedDisk, Predicate<Path> isOnHungDisk) throws IOException {
     ServerSocketChannel channel = ServerSocketChannel.open();
     try {
       channel.setOption(StandardSocketOptions.SO_REUSEADDR, true);
@@ -105,7 +106,7 @@ public final class ShuffleServer implements AutoCloseable {
       Closeables.closeQuietly(channel);
       throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
     }
-    return new ShuffleServer(channel, workerId, mergeThreadCount, isOnFailedDisk);
+    return new ShuffleServer(channel, workerId, mergeThreadCount, isOnFailedDisk, isOnHungDisk);
   }
 
   /** Call once recovered outputs have been added: a request for any other reports it as lost. */
@@ -141,8 +142,7 @@ public final class ShuffleServer implements AutoCloseable {
                     keys,
                     new JobOutputs(definition, keys.getEncoding(), mergeThreads, lossListener),
                     new RequestedRanges(),
-                    chunkLoader,
-                    isOnFailedDisk))
+                    chunkLoader, isOnFailedDisk, isOnHungDisk))
         .outputs();
   }
 

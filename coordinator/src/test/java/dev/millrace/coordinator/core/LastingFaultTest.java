@@ -1,0 +1,140 @@
+package dev.millrace.coordinator.core;
+
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.stream.Stream;
+import dev.millrace.coordinator.core.model.ModelWorker;
+import dev.millrace.coordinator.core.model.ModelJob;
+import dev.millrace.coordinator.core.model.ModelCluster;
+import dev.millrace.protocol.message.VerifyMode;
+import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.coordinator.core.view.JobState;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import java.util.function.Predicate;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A job finishes on the healthy workers, although the cause of its delay does not end. */
+class LastingFaultTest {
+  private final ModelCluster cluster = ModelCluster.withWorkers(4);
+  private final ModelJob job = new ModelJob("job", 16, 1);
+
+  @Test
+  void aReducerThatFetchesAgainGetsTheRerunsOfLostOutputs() {
+    job.request.setVerify(VerifyMode.VERIFY_OFF).setBackupsEnabled(false);
+    job.reduceCpuMillis = 20_000;
+    cluster.submitJob(job);
+    cluster.runFor(10_000);
+    ModelWorker reducer = cluster.getWorker(cluster.getTimeline(job).getLast().workerId());
+    cluster.workers.stream().filter(other -> !other.equals(reducer)).findFirst().orElseThrow().killProcess();
+    cluster.runFor(1_000);
+    reducer.repeatReducer();
+    assertThat(cluster.awaitCommit(job).attempts().reruns()).isPositive();
+  }
+
+  @Test
+  void aHigherPriorityPreemptsRarelyDuringAnOutageAndFullyAfterIt() {
+    ModelJob backlog = submitBacklog(8);
+    long endMillis = cluster.getNowMillis() + 300_000;
+    failAttempts(FailureCause.STORAGE_UNAVAILABLE, _ -> cluster.getNowMillis() < endMillis);
+    cluster.runFor(300_000);
+    assertThat(cluster.getStatus(backlog).attempts().preempted()).isLessThan(20);
+    assertThat(cluster.awaitCommit(job).summary().elapsedMillis()).isLessThan(375_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 8})
+  void aWorkerWithoutStorageDoesNotPreventPreemption(int backlogMapCount) {
+    submitBacklog(backlogMapCount);
+    cluster.addWorkers(1, 1);
+    failAttempts(FailureCause.STORAGE_UNAVAILABLE, "worker-4"::equals);
+    assertThat(cluster.awaitCommit(job).summary().elapsedMillis()).isLessThan(30_000);
+  }
+
+  @Test
+  void smallJobsDoNotRestartATaskWithoutLimit() {
+    cluster.workers.stream().skip(1).forEach(ModelWorker::killProcess);
+    job.mapCpuMillis = 10;
+    job.reduceCpuMillis = 15_000;
+    job.request.setVerify(VerifyMode.VERIFY_OFF);
+    cluster.submitJob(job);
+    for (int index = 0; index < 6; index++) {
+      cluster.runFor(8_000);
+      cluster.runJob(new ModelJob("small-" + index, 1, 0));
+    }
+    assertThat(cluster.getStatus(job).summary().state()).isEqualTo(JobState.COMMITTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 60})
+  void aVerySlowSourceIsReplaced(int bytesPerMilli) {
+    ModelJob wide = new ModelJob("wide", 48, 4);
+    wide.segmentBytes = 4 << 20;
+    cluster.workers.getFirst().outboundSlowdown = cluster.linkBytesPerMilli / bytesPerMilli;
+    assertThat(cluster.runJob(wide).summary().elapsedMillis()).isLessThan(40_000);
+  }
+
+  @Test
+  void anExcludedWorkerIsUsedOnceItSharesThePaths() {
+    job.mapCpuMillis = 150_000; // It exceeds the time after which an excluded cluster fails a job.
+    long unmountMillis = cluster.getNowMillis() + 400_000;
+    failAttempts(FailureCause.PATH_NOT_SHARED, _ -> cluster.getNowMillis() > unmountMillis && cluster.getNowMillis() < unmountMillis + 100_000);
+    cluster.runFor(450_000);
+    cluster.runFor(450_000);
+    assertThat(cluster.awaitCommit(job).attempts().failed()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, job", "8, second"})
+  void twoJobsThatFillTheDisksTogetherRunInTurn(int priority, String expectedFirstId) {
+    ModelJob second = new ModelJob("second", 16, 1);
+    second.request.setPriority(priority);
+    submitToSmallDisks(job);
+    cluster.runFor(priority == 8 ? 2_500 : 0);
+    submitToSmallDisks(second);
+    assertThat(Stream.of(cluster.awaitCommit(job), cluster.awaitCommit(second)))
+        .filteredOn(status -> status.attempts().reruns() == 0)
+        .extracting(status -> status.summary().id())
+        .containsExactly(expectedFirstId);
+  }
+
+  @Test
+  void copiesThatFillTheDisksAreDeleted() {
+    job.copiesSucceed = true;
+    submitToSmallDisks(job);
+    assertThat(cluster.awaitCommit(job).attempts().failed()).isPositive();
+  }
+
+  /** The disks hold 20 map outputs in all. */
+  private void submitToSmallDisks(ModelJob submitted) {
+    cluster.workers.forEach(worker -> worker.diskCapacityBytes = 5 * submitted.segmentBytes);
+    submitted.request.setVerify(VerifyMode.VERIFY_OFF);
+    submitted.outcomeEditor =
+        (workerId, ended) -> {
+          if (ended.getResult().hasMap() && cluster.getWorker(workerId).getFreeDiskBytes() == 0) {
+            ended.setFailure(AttemptFailure.newBuilder().setCause(FailureCause.WORKER_FAULT));
+          }
+        };
+    cluster.submitJob(submitted);
+  }
+
+  private ModelJob submitBacklog(int mapCount) {
+    ModelJob backlog = new ModelJob("backlog", mapCount, 0);
+    backlog.mapCpuMillis = 3_600_000;
+    backlog.request.setPriority(0).setVerify(VerifyMode.VERIFY_OFF);
+    cluster.submitJob(backlog);
+    cluster.runFor(1_000);
+    return backlog;
+  }
+
+  private void failAttempts(FailureCause cause, Predicate<String> isFailingWorker) {
+    job.outcomeEditor =
+        (workerId, ended) -> {
+          if (isFailingWorker.test(workerId)) {
+            ended.setFailure(AttemptFailure.newBuilder().setCause(cause));
+          }
+        };
+    cluster.submitJob(job);
+  }
+}

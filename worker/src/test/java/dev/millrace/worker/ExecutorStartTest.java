@@ -1,0 +1,40 @@
+package dev.millrace.worker;
+
+import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.worker.disk.DataDirectory;
+import dev.millrace.worker.disk.LocalFiles;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Test;
+import java.nio.file.Path;
+import static org.assertj.core.api.Assertions.assertThat;
+
+@Timeout(120)
+final class ExecutorStartTest {
+  @TempDir Path directory;
+
+  @Test
+  void replacesAnExecutorWhoseTemporaryDirectoryWasDeleted() throws Exception {
+    try (var worker = new TestWorker(directory)) {
+      DefineJob job = worker.defineJob(worker.createJavaJob(2));
+      long pid = TestWorker.getExecutorPid(worker.runMap(job, 0, "a"));
+      LocalFiles.deleteRecursively(DataDirectory.getTemporaryDirectory(directory.resolve("data")));
+      assertThat(TestWorker.getExecutorPid(worker.runMap(job, 1, "create temporary file"))).isNotEqualTo(pid);
+    }
+  }
+
+  @Test
+  void aHeapSizeThatTheJvmRefusesIsNoWorkerFault() throws Exception {
+    try (var worker = new TestWorker(directory, "--set=worker.executor-options=-Xms60m")) {
+      DefineJob small = worker.defineJob(worker.createJavaJob(1).setTaskMemoryBytes(48 << 20));
+      AttemptFailure failure = worker.runMap(small, 0, "a").getFailure();
+      assertThat(failure.getCause()).isEqualTo(FailureCause.RESOURCE_ERROR);
+      assertThat(failure.getMessage()).contains("--task-memory", "heap size");
+
+      DefineJob other = worker.defineJob(worker.createJavaJob(1).setTaskMemoryBytes(62 << 20));
+      assertThat(worker.runMap(other, 0, "a").hasResult()).isTrue();
+    }
+  }
+}
