@@ -54,7 +54,8 @@ public final class WorkerServer implements AutoCloseable {
               options.bindAddress(),
               options.workerId(),
               Math.ceilDiv(options.slotCount(), SLOTS_PER_MERGE_THREAD),
-              disks::isOnFailedDisk, disks::isOnHungDisk);
+              disks::isOnFailedDisk,
+              disks::isOnHungDisk);
     } catch (IOException | ConfigException e) {
       disks.close();
       throw e;

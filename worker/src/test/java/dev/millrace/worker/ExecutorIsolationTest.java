@@ -13,7 +13,6 @@ import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.testsupport.ExpectedFailure;
-import dev.millrace.worker.disk.LocalFiles;
 import dev.millrace.worker.process.ProcFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -361,13 +360,17 @@ final class ExecutorIsolationTest {
 
   @Test
   void failureToUnpackANativeLibraryIsAWorkerFault() throws Exception {
-    worker.runMap(job, 0, "a");
-    LocalFiles.deleteRecursively(worker.directory.resolve("data/executor-tmp"));
+    Path nativeDirectory = worker.directory.resolve("native");
+    worker.close();
+    worker =
+        new TestWorker(
+            worker.directory, "--set=worker.executor-options=-DZstdTempFolder=" + nativeDirectory);
     DefineJob.Builder builder = worker.createJavaJob(2).setReducerCount(0);
     builder.getProgramBuilder().putSettings("output.compression", "ZSTD");
     DefineJob compressingJob = worker.defineJob(builder);
 
     assertFailure(worker.runMap(compressingJob, 0, "a"), FailureCause.WORKER_FAULT, "zstd");
+    Files.createDirectory(nativeDirectory);
     assertThat(worker.runMap(compressingJob, 1, "a").hasResult()).isTrue();
   }
 

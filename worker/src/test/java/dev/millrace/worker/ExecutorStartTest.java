@@ -1,15 +1,16 @@
 package dev.millrace.worker;
 
-import dev.millrace.protocol.message.FailureCause;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.worker.disk.DataDirectory;
 import dev.millrace.worker.disk.LocalFiles;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.Test;
 import java.nio.file.Path;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 final class ExecutorStartTest {
@@ -21,7 +22,8 @@ final class ExecutorStartTest {
       DefineJob job = worker.defineJob(worker.createJavaJob(2));
       long pid = TestWorker.getExecutorPid(worker.runMap(job, 0, "a"));
       LocalFiles.deleteRecursively(DataDirectory.getTemporaryDirectory(directory.resolve("data")));
-      assertThat(TestWorker.getExecutorPid(worker.runMap(job, 1, "create temporary file"))).isNotEqualTo(pid);
+      assertThat(TestWorker.getExecutorPid(worker.runMap(job, 1, "create temporary file")))
+          .isNotEqualTo(pid);
     }
   }
 

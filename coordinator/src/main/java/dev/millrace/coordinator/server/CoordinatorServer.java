@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.server;
 
-import dev.millrace.protocol.message.LeaderClaim;
 import dev.millrace.coordinator.core.StateMachine;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.log.LeadershipLostException;
@@ -9,6 +8,7 @@ import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.protocol.config.HostPort;
 import dev.millrace.protocol.config.NodeConfig;
 import dev.millrace.protocol.log.LeaderInfo;
+import dev.millrace.protocol.message.LeaderClaim;
 import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.protocol.security.ClusterKeys;
 import dev.millrace.protocol.transport.MessageServer;
@@ -37,7 +37,7 @@ public final class CoordinatorServer implements AutoCloseable {
   private final Storage storage = new RoutingStorage();
   private final JobStorages jobStorages;
   private final ClusterKeys keys;
-private final Role role;
+  private final Role role;
   private final Standby standby;
   private final MessageServer controlServer;
   private final LeaderInfo identity;
@@ -53,7 +53,7 @@ private final Role role;
     config = ServerConfig.from(nodeConfig);
     jobStorages = new JobStorages(nodeConfig, storage);
     this.keys = keys;
-role = new Role(config);
+    role = new Role(config);
     standby =
         new Standby(
             config,
@@ -146,7 +146,11 @@ role = new Role(config);
         backoff.sleepUnlessCancelled(delayMillis);
         delayMillis = config.getLogHeartbeatMillis() / 2;
         Standby.Election election = standby.awaitElection(identity, starting, backoff);
-        LeaderClaim claim = LeaderClaim.newBuilder().setFence(election.writer().getFirstPosition()).setHttpUrl(identity.getHttpUrl()).build();
+        LeaderClaim claim =
+            LeaderClaim.newBuilder()
+                .setFence(election.writer().getFirstPosition())
+                .setHttpUrl(identity.getHttpUrl())
+                .build();
         try (Leader leader = new Leader(config, storage, jobStorages, election);
             var _ = new TakeoverAnnouncer(election.predecessor(), claim, keys)) {
           LOG.info("Coordinator {} is the leader", identity.getCoordinatorId());

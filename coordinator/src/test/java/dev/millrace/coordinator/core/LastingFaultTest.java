@@ -1,19 +1,20 @@
 package dev.millrace.coordinator.core;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.Stream;
-import dev.millrace.coordinator.core.model.ModelWorker;
-import dev.millrace.coordinator.core.model.ModelJob;
-import dev.millrace.coordinator.core.model.ModelCluster;
-import dev.millrace.protocol.message.VerifyMode;
-import dev.millrace.protocol.message.FailureCause;
-import dev.millrace.protocol.message.AttemptFailure;
-import dev.millrace.coordinator.core.view.JobState;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.coordinator.core.model.ModelCluster;
+import dev.millrace.coordinator.core.model.ModelJob;
+import dev.millrace.coordinator.core.model.ModelWorker;
+import dev.millrace.coordinator.core.view.JobState;
+import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.VerifyMode;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job finishes on the healthy workers, although the cause of its delay does not end. */
 class LastingFaultTest {
@@ -27,7 +28,11 @@ class LastingFaultTest {
     cluster.submitJob(job);
     cluster.runFor(10_000);
     ModelWorker reducer = cluster.getWorker(cluster.getTimeline(job).getLast().workerId());
-    cluster.workers.stream().filter(other -> !other.equals(reducer)).findFirst().orElseThrow().killProcess();
+    cluster.workers.stream()
+        .filter(other -> !other.equals(reducer))
+        .findFirst()
+        .orElseThrow()
+        .killProcess();
     cluster.runFor(1_000);
     reducer.repeatReducer();
     assertThat(cluster.awaitCommit(job).attempts().reruns()).isPositive();
@@ -79,7 +84,11 @@ class LastingFaultTest {
   void anExcludedWorkerIsUsedOnceItSharesThePaths() {
     job.mapCpuMillis = 150_000; // It exceeds the time after which an excluded cluster fails a job.
     long unmountMillis = cluster.getNowMillis() + 400_000;
-    failAttempts(FailureCause.PATH_NOT_SHARED, _ -> cluster.getNowMillis() > unmountMillis && cluster.getNowMillis() < unmountMillis + 100_000);
+    failAttempts(
+        FailureCause.PATH_NOT_SHARED,
+        _ ->
+            cluster.getNowMillis() > unmountMillis
+                && cluster.getNowMillis() < unmountMillis + 100_000);
     cluster.runFor(450_000);
     cluster.runFor(450_000);
     assertThat(cluster.awaitCommit(job).attempts().failed()).isEqualTo(4);

@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.server;
 
-import dev.millrace.protocol.message.Heartbeat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -21,6 +20,7 @@ import dev.millrace.protocol.log.LeaderInfo;
 import dev.millrace.protocol.message.ArtifactChunk;
 import dev.millrace.protocol.message.ArtifactRequest;
 import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.Heartbeat;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.Ping;
@@ -365,19 +365,24 @@ class CoordinatorServerTest {
     try (var worker = registerWorker(first)) {
       assertThat(worker.receive().hasRegistered()).isTrue();
       // Each access through a link to itself fails with ELOOP.
-      Files.move(Files.createSymbolicLink(directory.resolve("loop"), mount), mount, StandardCopyOption.ATOMIC_MOVE);
+      Files.move(
+          Files.createSymbolicLink(directory.resolve("loop"), mount),
+          mount,
+          StandardCopyOption.ATOMIC_MOVE);
       WorkerMessage.Builder heartbeat = WorkerMessage.newBuilder();
       heartbeat.getHeartbeatBuilder().getLeaderBuilder().setHttpUrl("predecessor");
       do {
         worker.send(heartbeat.build());
-        worker.send(WorkerMessage.newBuilder().setHeartbeat(Heartbeat.getDefaultInstance()).build());
+        worker.send(
+            WorkerMessage.newBuilder().setHeartbeat(Heartbeat.getDefaultInstance()).build());
       } while (!worker.receive().getPing().getNeedsSuccessorProbe());
       assertThat(first.getService().call(new Request.ListJobs())).isEmpty();
 
       awaitLeader(startServer("second", 1_000), "second");
 
       assertThat(awaitLeader(first, "second").getService().getLeadership().leading()).isFalse();
-      assertThatThrownBy(() -> first.getService().call(new Request.ListJobs())).isInstanceOf(NotLeaderException.class);
+      assertThatThrownBy(() -> first.getService().call(new Request.ListJobs()))
+          .isInstanceOf(NotLeaderException.class);
     }
     try (var worker = registerWorker(first)) {
       assertThat(worker.receive().getRefused().getNotLeader()).isTrue();

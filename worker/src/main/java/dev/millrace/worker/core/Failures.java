@@ -68,7 +68,8 @@ public final class Failures {
   }
 
   /** The message is one line, because a job's status shows no more. */
-  static AttemptFailure describeFailedStart(int exitCode, String output, boolean isPermanent, boolean hasJobHeapSize) {
+  static AttemptFailure describeFailedStart(
+      int exitCode, String output, boolean isPermanent, boolean hasJobHeapSize) {
     FailureCause cause = FailureCause.WORKER_FAULT;
     String advice = "";
     if (isPermanent) {
@@ -78,12 +79,10 @@ public final class Failures {
       cause = FailureCause.RESOURCE_ERROR;
       advice = " with the job's --task-memory; compare it with worker.executor-options";
     }
-    return create(cause,
+    return create(
+        cause,
         "cannot start an executor (exit code %d)%s: %s"
-            .formatted(
-                exitCode,
-                advice,
-                output.strip().replaceAll("\\s*\\R\\s*", " ")));
+            .formatted(exitCode, advice, output.strip().replaceAll("\\s*\\R\\s*", " ")));
   }
 
   /** Explains an exit, during an attempt, that the worker did not cause. */

@@ -71,8 +71,8 @@ final class Slot implements ExecutorStarter.Listener {
   private @Nullable LocalGroup group;
   private boolean closed;
 
-/** Whether the executor was killed because it did not become ready. */
-private boolean hasStartTimedOut;
+  /** Whether the executor was killed because it did not become ready. */
+  private boolean hasStartTimedOut;
 
   /**
    * Starts an executor with the heap size of {@code job}, or else with {@code defaultHeapBytes}.
@@ -245,7 +245,7 @@ private boolean hasStartTimedOut;
     if (state == State.STARTING) {
       timeouts.addSilence(elapsedMillis);
       if (timeouts.hasStartTimedOut()) {
-hasStartTimedOut = true;
+        hasStartTimedOut = true;
         killExecutor();
       }
     } else if (state == State.READY && current != null && current.isSent) {
@@ -377,7 +377,7 @@ hasStartTimedOut = true;
       return;
     }
     boolean hasStarted = state != State.STARTING && !hasStartTimedOut;
-hasStartTimedOut = false;
+    hasStartTimedOut = false;
     boolean hasRunOtherJobs = executor.getDefinedJobCount() > 1;
     long heapBytes = executor.heapBytes;
     LocalGroup current = group;
@@ -396,7 +396,10 @@ hasStartTimedOut = false;
                     cause.pendingFailure, () -> Failures.describeExit(exitCode, output, heapBytes)),
                 cause.progress.getDataDescription())
             : Failures.describeFailedStart(
-                exitCode, output, environment.executors().isPermanentlyFailing(), heapBytes != defaultHeapBytes);
+                exitCode,
+                output,
+                environment.executors().isPermanentlyFailing(),
+                heapBytes != defaultHeapBytes);
     boolean isRepeated =
         (isCausedByGroup(current, failure)
                 || (failure.getCause() == FailureCause.MEMORY_LIMIT && hasRunOtherJobs))

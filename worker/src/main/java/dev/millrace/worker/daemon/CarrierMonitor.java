@@ -1,8 +1,8 @@
 package dev.millrace.worker.daemon;
 
-import org.jspecify.annotations.Nullable;
-import jdk.management.VirtualThreadSchedulerMXBean;
 import java.lang.management.ManagementFactory;
+import jdk.management.VirtualThreadSchedulerMXBean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds carrier threads while all of them are blocked. A virtual thread keeps its carrier during a

@@ -26,8 +26,6 @@ import org.slf4j.LoggerFactory;
 final class ExecutorDriver implements ExecutorStarter {
   private static final Logger LOG = LoggerFactory.getLogger(ExecutorDriver.class);
 
-  
-
   /** A slot tries about once a second, and a damaged start-up cache fails only its first try. */
   private static final int MAX_FAILED_START_SECONDS = 10;
 
@@ -64,10 +62,12 @@ final class ExecutorDriver implements ExecutorStarter {
             if (report.hasFailure() && Failures.isPossibleDiskFailure(report.getFailure())) {
               disks.refreshHealth();
             }
-            if (report.hasFailure() && (Failures.isPossibleDiskFailure(report.getFailure()) || report.getFailure().getCause() == FailureCause.WORKER_FAULT)) {
-  disks.avoidNearlyFullDisks();
-}
-ExecutorReport accepted =
+            if (report.hasFailure()
+                && (Failures.isPossibleDiskFailure(report.getFailure())
+                    || report.getFailure().getCause() == FailureCause.WORKER_FAULT)) {
+              disks.avoidNearlyFullDisks();
+            }
+            ExecutorReport accepted =
                 report.hasResult()
                     ? takeMapOutput(report, () -> hasExited ? null : listener.planOutputMove())
                     : report;

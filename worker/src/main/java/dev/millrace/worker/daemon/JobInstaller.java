@@ -119,8 +119,8 @@ final class JobInstaller implements Installer {
       return new Failed(
           Failures.create(FailureCause.PATH_NOT_SHARED, String.valueOf(e.getMessage())));
     } catch (IOException | UncheckedIOException e) {
-disks.avoidNearlyFullDisks();
-return new Failed(
+      disks.avoidNearlyFullDisks();
+      return new Failed(
           Failures.create(
               FailureCause.WORKER_FAULT,
               "cannot store the job's files: " + IoErrors.describeFailure(e)));

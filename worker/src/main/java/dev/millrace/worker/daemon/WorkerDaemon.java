@@ -123,7 +123,7 @@ public final class WorkerDaemon implements AutoCloseable {
 
   /** Outlasts the disk thread, which would otherwise wait forever for a disk that has just hung. */
   private void runMaintenance() {
-var carriers = new CarrierMonitor();
+    var carriers = new CarrierMonitor();
     try {
       while (!diskThread.awaitTermination(MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
         if (disks.probeDisks(MAINTENANCE_INTERVAL_MILLIS)) {
@@ -131,7 +131,7 @@ var carriers = new CarrierMonitor();
           installer.abandonInstallationsOnFailedDisks();
         }
         carriers.adjustCarriers();
-shuffleServer.closeIdleConnections();
+        shuffleServer.closeIdleConnections();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

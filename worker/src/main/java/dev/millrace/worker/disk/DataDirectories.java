@@ -1,15 +1,15 @@
 package dev.millrace.worker.disk;
 
-import java.util.function.ToLongFunction;
-import java.util.HashSet;
-import java.util.Set;
 import dev.millrace.storage.IoErrors;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,13 +26,13 @@ public final class DataDirectories implements AutoCloseable {
 
   private final List<DataDirectory> directories;
   private final ToLongFunction<DataDirectory> freeBytes;
-private final Set<DataDirectory> nearlyFullDirectories = new HashSet<>();
+  private final Set<DataDirectory> nearlyFullDirectories = new HashSet<>();
   private List<DataDirectory> failedDirectories = List.of();
   private volatile List<DataDirectory> healthyDirectories;
   private volatile DataDirectory home;
 
   DataDirectories(List<DataDirectory> directories, ToLongFunction<DataDirectory> freeBytes) {
-this.freeBytes = freeBytes;
+    this.freeBytes = freeBytes;
     this.directories = List.copyOf(directories);
 
     healthyDirectories = this.directories;
@@ -78,7 +78,9 @@ this.freeBytes = freeBytes;
 
   /** Like {@link #isOnFailedDisk}, this is false for the last directory that was healthy. */
   public boolean isOnHungDisk(Path file) {
-    return healthyDirectories.size() < directories.size() && isOnFailedDisk(file) && getHealth(file).isHung();
+    return healthyDirectories.size() < directories.size()
+        && isOnFailedDisk(file)
+        && getHealth(file).isHung();
   }
 
   public DiskHealth getHealth(Path file) {
@@ -114,7 +116,11 @@ this.freeBytes = freeBytes;
   /** Lists those that lack ample space, and have under half of what another one has. */
   private List<DataDirectory> listNearlyFull(List<DataDirectory> writable) {
     long maxFreeBytes = writable.stream().mapToLong(freeBytes).max().orElse(0);
-    return writable.stream().filter(directory -> freeBytes.applyAsLong(directory) < Math.min(AMPLE_FREE_BYTES, maxFreeBytes / 2)).toList();
+    return writable.stream()
+        .filter(
+            directory ->
+                freeBytes.applyAsLong(directory) < Math.min(AMPLE_FREE_BYTES, maxFreeBytes / 2))
+        .toList();
   }
 
   public boolean hasHungDisk() {
@@ -148,7 +154,8 @@ this.freeBytes = freeBytes;
       return false;
     }
     nearlyFullDirectories.retainAll(listNearlyFull(healthy));
-    if (nearlyFullDirectories.size() < healthy.size()) { // Probes change the free bytes concurrently.
+    if (nearlyFullDirectories.size()
+        < healthy.size()) { // Probes change the free bytes concurrently.
       healthy.removeAll(nearlyFullDirectories);
     }
     healthyDirectories = List.copyOf(healthy);

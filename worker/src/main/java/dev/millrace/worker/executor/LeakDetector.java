@@ -1,13 +1,13 @@
 package dev.millrace.worker.executor;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
 import dev.millrace.engine.javajob.JdkRegistries;
 import dev.millrace.protocol.config.ByteSizes;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.worker.process.ProcFiles;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
@@ -30,7 +30,7 @@ final class LeakDetector {
 
   private final ThreadGroup taskThreads;
   private final Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
-private int endedJobCount;
+  private int endedJobCount;
   private @Nullable JobKey previousJob;
 
   /** Creates a detector. Threads that user code starts inherit the group {@code taskThreads}. */

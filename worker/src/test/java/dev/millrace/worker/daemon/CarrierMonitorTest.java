@@ -22,7 +22,8 @@ final class CarrierMonitorTest {
   private final CarrierMonitor monitor = new CarrierMonitor();
 
   @Test
-  void virtualThreadsRunWhileMoreOfThemThanCarriersWaitForAFile(@TempDir Path directory) throws Exception {
+  void virtualThreadsRunWhileMoreOfThemThanCarriersWaitForAFile(@TempDir Path directory)
+      throws Exception {
     Path fifo = directory.resolve("fifo");
     assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor()).isZero();
     var scheduler = ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
@@ -47,9 +48,12 @@ final class CarrierMonitorTest {
   }
 
   private void adjustUntil(BooleanSupplier condition) {
-    await().atMost(Duration.ofMinutes(1)).until(() -> {
-      monitor.adjustCarriers();
-      return condition.getAsBoolean();
-    });
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> {
+              monitor.adjustCarriers();
+              return condition.getAsBoolean();
+            });
   }
 }

@@ -150,7 +150,9 @@ final class DataDirectoryTest {
     DataDirectory first = DataDirectory.open(root.resolve("first"));
     DataDirectory second = DataDirectory.open(root.resolve("second"));
     var firstFreeBytes = new AtomicInteger(2 << 20);
-    try (var disks = new DataDirectories(List.of(first, second), disk -> disk.equals(first) ? firstFreeBytes.get() : 1 << 30)) {
+    try (var disks =
+        new DataDirectories(
+            List.of(first, second), disk -> disk.equals(first) ? firstFreeBytes.get() : 1 << 30)) {
       assertThat(disks.probeDisks(0)).isFalse();
 
       disks.avoidNearlyFullDisks();

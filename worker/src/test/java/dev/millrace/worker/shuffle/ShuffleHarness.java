@@ -1,7 +1,5 @@
 package dev.millrace.worker.shuffle;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.api.Emitter;
@@ -50,9 +48,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -85,7 +85,7 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
   final BlockingQueue<String> failures = new LinkedBlockingQueue<>();
 
   final Set<Path> hungFiles = ConcurrentHashMap.newKeySet();
-volatile Consumer<int[]> segmentListener = _ -> {};
+  volatile Consumer<int[]> segmentListener = _ -> {};
 
   private final Path directory;
   private final Storage storage = new RoutingStorage();
@@ -108,7 +108,8 @@ volatile Consumer<int[]> segmentListener = _ -> {};
   Server startServer(String workerId) throws IOException {
 
     ShuffleServer server =
-        ShuffleServer.bind(new HostPort("127.0.0.1", 0), workerId, 2, hungFiles::contains, hungFiles::contains);
+        ShuffleServer.bind(
+            new HostPort("127.0.0.1", 0), workerId, 2, hungFiles::contains, hungFiles::contains);
     servers.add(server);
     server.startAccepting((_, _) -> CoordinatorMessage.getDefaultInstance());
     return new Server(

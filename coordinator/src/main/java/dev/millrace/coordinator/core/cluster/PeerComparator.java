@@ -28,8 +28,6 @@ final class PeerComparator {
   /** Queues, or waits for a byte, that differ by less than this factor count as equal. */
   private static final double LONGER_WAIT_FACTOR = 1.5;
 
-  
-
   // Links that are never busy show only part of their rate, so the median is too low. A sender
   // with this many times the queue of its peers therefore falls behind at a higher speed.
   private static final double BACKLOG_WAIT_FACTOR = 8;
@@ -139,7 +137,7 @@ final class PeerComparator {
     } else if (usage.getBottleneckMillis() > 0
         && usage.getWaitPerByte() > LONGER_WAIT_FACTOR * median.waitPerByte()
         // A link that moves nothing is a matter of liveness or of failed fetches.
-&& (!resource.isLink() || usage.getAmount() > 0)
+        && (!resource.isLink() || usage.getAmount() > 0)
         && !(waitsForDisk && gauge.host.hasSaturatedDisk())
         && !gauge.host.isDown()) {
 

@@ -268,10 +268,10 @@ public final class Worker extends Attachable {
   }
 
   public long getFreeDiskBytes() {
-return freeDiskBytes;
-}
+    return freeDiskBytes;
+  }
 
-public void recordFreeDisk(long byteCount) {
+  public void recordFreeDisk(long byteCount) {
     freeDiskBytes = byteCount;
   }
 

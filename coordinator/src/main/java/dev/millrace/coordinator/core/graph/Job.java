@@ -50,8 +50,8 @@ public final class Job extends Attachable {
 
   private Hold hold = Hold.NONE;
 
-/** The job to which it has yielded the workers' disks. It starts no attempt meanwhile. */
-private @Nullable Job suspendingJob;
+  /** The job to which it has yielded the workers' disks. It starts no attempt meanwhile. */
+  private @Nullable Job suspendingJob;
 
   /** The maps whose output reducers can fetch, even if only from a slow worker. */
   private int availableOutputCount;
@@ -124,10 +124,10 @@ private @Nullable Job suspendingJob;
   }
 
   public @Nullable Job getSuspendingJob() {
-return suspendingJob;
-}
+    return suspendingJob;
+  }
 
-public int getAvailableOutputCount() {
+  public int getAvailableOutputCount() {
     return availableOutputCount;
   }
 
@@ -268,10 +268,10 @@ public int getAvailableOutputCount() {
   }
 
   void setSuspendingJob(@Nullable Job other) {
-suspendingJob = other;
-}
+    suspendingJob = other;
+  }
 
-void addHeldSlots(int count) {
+  void addHeldSlots(int count) {
     heldSlotCount += count;
   }
 

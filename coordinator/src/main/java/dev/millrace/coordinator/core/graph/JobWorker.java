@@ -23,8 +23,10 @@ public final class JobWorker {
 
   private long backoffUntilMillis;
 
-  /** The worker does not share the job's paths, or cannot start any executor. Either may be
-   * temporary, so the job tries it again after this time. It is 0 unless the worker is excluded. */
+  /**
+   * The worker does not share the job's paths, or cannot start any executor. Either may be
+   * temporary, so the job tries it again after this time. It is 0 unless the worker is excluded.
+   */
   private long exclusionMillis;
 
   private long exclusionStartMillis;
@@ -90,7 +92,7 @@ public final class JobWorker {
     worker.countSuccess();
     job.recordSuccess(this, nowMillis);
     consecutiveFailureCount = 0;
-exclusionMillis = 0;
+    exclusionMillis = 0;
     finishedCounts[stage.getKind().getNumber()]++;
   }
 

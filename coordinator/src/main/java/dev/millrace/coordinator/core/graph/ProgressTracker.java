@@ -43,7 +43,9 @@ public final class ProgressTracker {
     long nowMillis = clock.getActiveMillis();
     ProgressMeter meter = attempt.getProgress();
     // Its worker has started it again in a new executor, so it needs the map outputs again.
-    if (report.getPhase() == AttemptPhase.FETCHING && !attempt.getStage().isMap() && !attempt.isFetching()) {
+    if (report.getPhase() == AttemptPhase.FETCHING
+        && !attempt.getStage().isMap()
+        && !attempt.isFetching()) {
       meter.restartFetch(nowMillis);
       graph.setFetching(attempt, true);
     }

@@ -1,18 +1,18 @@
 package dev.millrace.coordinator.core.recovery;
 
-import dev.millrace.coordinator.core.state.Outbox;
-import dev.millrace.coordinator.core.state.LogicalClock;
-import dev.millrace.coordinator.core.shuffle.OutputHolder;
-import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
-import dev.millrace.coordinator.core.graph.TaskGraph;
-import dev.millrace.coordinator.core.graph.Job;
-import dev.millrace.coordinator.core.cluster.Worker;
-import dev.millrace.coordinator.core.cluster.Stopwatch;
-import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Attachable;
-import java.util.List;
-import java.util.Comparator;
+import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.cluster.Stopwatch;
+import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.TaskGraph;
+import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
+import dev.millrace.coordinator.core.shuffle.OutputHolder;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.state.Outbox;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 
 /**
  * Makes room for a job whose attempts keep failing on disks that map outputs have filled. No job
@@ -24,7 +24,8 @@ public final class DiskSpacePolicy {
   private static final long STEP_DELAY_MILLIS = 5_000;
 
   private static final Comparator<Job> PRECEDENCE =
-      Comparator.<Job>comparingInt(job -> -job.getLedger().getPriority()).thenComparingLong(Job::getSequence);
+      Comparator.<Job>comparingInt(job -> -job.getLedger().getPriority())
+          .thenComparingLong(Job::getSequence);
 
   private final Outbox outbox;
   private final Cluster cluster;
@@ -32,7 +33,12 @@ public final class DiskSpacePolicy {
   private final MapOutputTracker catalog;
   private final Attachable.Key<Stopwatch> faultDurationKey;
 
-  public DiskSpacePolicy(Outbox outbox, LogicalClock clock, Cluster cluster, TaskGraph graph, MapOutputTracker catalog) {
+  public DiskSpacePolicy(
+      Outbox outbox,
+      LogicalClock clock,
+      Cluster cluster,
+      TaskGraph graph,
+      MapOutputTracker catalog) {
     this.outbox = outbox;
     this.cluster = cluster;
     this.graph = graph;
@@ -64,9 +70,16 @@ public final class DiskSpacePolicy {
   /** The faults have another cause unless that could at least double the cluster's free space. */
   private void reclaimSpace(Job job) {
     List<Job> jobs = graph.listJobs();
-    List<Job> laterJobs = jobs.stream().filter(other -> PRECEDENCE.compare(job, other) < 0 && sumOutputBytes(other) > 0).toList();
+    List<Job> laterJobs =
+        jobs.stream()
+            .filter(other -> PRECEDENCE.compare(job, other) < 0 && sumOutputBytes(other) > 0)
+            .toList();
     long copiedBytes = jobs.stream().mapToLong(catalog::sumCopiedBytes).sum();
-    long freeBytes = cluster.getWorkers().stream().filter(job::canUseWorker).mapToLong(Worker::getFreeDiskBytes).sum();
+    long freeBytes =
+        cluster.getWorkers().stream()
+            .filter(job::canUseWorker)
+            .mapToLong(Worker::getFreeDiskBytes)
+            .sum();
     if (copiedBytes + laterJobs.stream().mapToLong(this::sumOutputBytes).sum() <= freeBytes) {
       return;
     }

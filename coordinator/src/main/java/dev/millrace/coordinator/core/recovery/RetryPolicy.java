@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core.recovery;
 
-import java.util.stream.Stream;
 import dev.millrace.coordinator.core.cluster.Attachable;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Stopwatch;
@@ -23,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Decides what a failed attempt costs its task, its worker and its job. */
 public final class RetryPolicy {
@@ -169,7 +169,11 @@ public final class RetryPolicy {
             : UNSHARED_AFTER_PROGRESS_TIMEOUT_MILLIS;
     failures.unsharedWait.setRunning(
         job.excludesAllWorkers(cluster) && !job.getLedger().isComplete());
-    if (failures.unsharedWait.getElapsedMillis() > timeoutMillis && Stream.of(job.getMaps(), job.getReduces()).flatMap(stage -> stage.getRunning().stream()).noneMatch(attempt -> attempt.getJobWorker().isRetryingExclusion(attempt.getAssignment()))) {
+    if (failures.unsharedWait.getElapsedMillis() > timeoutMillis
+        && Stream.of(job.getMaps(), job.getReduces())
+            .flatMap(stage -> stage.getRunning().stream())
+            .noneMatch(
+                attempt -> attempt.getJobWorker().isRetryingExclusion(attempt.getAssignment()))) {
       job.getListener().onFailure("No worker can run the job. " + failures.unsharedMessage);
     }
   }

@@ -1,10 +1,8 @@
 package dev.millrace.coordinator.core.scheduling;
 
-import java.util.HashMap;
-import java.util.Map;
-import dev.millrace.coordinator.core.cluster.Attachable;
 import static java.util.Objects.requireNonNull;
 
+import dev.millrace.coordinator.core.cluster.Attachable;
 import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Worker;
@@ -20,7 +18,9 @@ import dev.millrace.coordinator.core.view.AttemptState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -47,8 +47,10 @@ final class Preemptor {
   /** Small jobs of its rank leave a task alone once it has been preempted this often. */
   private static final int MAX_PREEMPTIONS_FOR_SMALL_JOBS = 2;
 
-  private static final Attachable.Key<Map<Task, Integer>> PREEMPTION_COUNTS = new Attachable.Key<>(HashMap::new);
-private static final Attachable.Key<StorageProbes> STORAGE_PROBES = new Attachable.Key<>(StorageProbes::new);
+  private static final Attachable.Key<Map<Task, Integer>> PREEMPTION_COUNTS =
+      new Attachable.Key<>(HashMap::new);
+  private static final Attachable.Key<StorageProbes> STORAGE_PROBES =
+      new Attachable.Key<>(StorageProbes::new);
 
   private final JobQueue queue;
   private final Cluster cluster;
@@ -170,20 +172,25 @@ private static final Attachable.Key<StorageProbes> STORAGE_PROBES = new Attachab
     int missingCount = countSlots(running) + job.countSlots(worker) - worker.getSlotCount();
     StorageProbes probes = job.getAttachment(STORAGE_PROBES);
     boolean preemptsOtherJobs = probes.allowsPreemption(job, worker, clock.getActiveMillis());
-    List<Assignment> victims = running.stream().filter(other -> preemptsOtherJobs || other.getJob().equals(job)).filter(isVictim).sorted(victimOrder).toList();
+    List<Assignment> victims =
+        running.stream()
+            .filter(other -> preemptsOtherJobs || other.getJob().equals(job))
+            .filter(isVictim)
+            .sorted(victimOrder)
+            .toList();
     // A map displaces its own reducer even if it then has to queue, or both could wait for ever.
     boolean isUseful =
         countSlots(victims) >= Math.max(1, missingCount)
             || victims.stream().anyMatch(victim -> victim.getJob().equals(job));
     Placement.Match match = isUseful ? placement.matchWorker(worker) : null;
     if (match != null && preemptsOtherJobs) {
-probes.recordPreemption(job, clock.getActiveMillis());
-}
-for (int index = 0; match != null && missingCount > 0 && index < victims.size(); index++) {
+      probes.recordPreemption(job, clock.getActiveMillis());
+    }
+    for (int index = 0; match != null && missingCount > 0 && index < victims.size(); index++) {
       missingCount -= victims.get(index).getSlotCount();
-for (Attempt member : victims.get(index).listRunningMembers()) {
-  member.getJob().getAttachment(PREEMPTION_COUNTS).merge(member.getTask(), 1, Integer::sum);
-}
+      for (Attempt member : victims.get(index).listRunningMembers()) {
+        member.getJob().getAttachment(PREEMPTION_COUNTS).merge(member.getTask(), 1, Integer::sum);
+      }
       graph.cancelAssignment(
           victims.get(index),
           AttemptState.PREEMPTED,
@@ -219,7 +226,13 @@ for (Attempt member : victims.get(index).listRunningMembers()) {
     if (holder.getRank() != entry.getRank()) {
       return false;
     }
-    if (entry.isFirstSmallJob() && !holder.job().isSmall() && victim.listRunningMembers().stream().allMatch(member -> holder.job().getAttachment(PREEMPTION_COUNTS).getOrDefault(member.getTask(), 0) < MAX_PREEMPTIONS_FOR_SMALL_JOBS)) {
+    if (entry.isFirstSmallJob()
+        && !holder.job().isSmall()
+        && victim.listRunningMembers().stream()
+            .allMatch(
+                member ->
+                    holder.job().getAttachment(PREEMPTION_COUNTS).getOrDefault(member.getTask(), 0)
+                        < MAX_PREEMPTIONS_FOR_SMALL_JOBS)) {
       return true;
     }
     // The holder keeps at least as many slots as the other gets, so it cannot take them back.

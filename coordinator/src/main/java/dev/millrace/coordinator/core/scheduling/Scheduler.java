@@ -1,7 +1,5 @@
 package dev.millrace.coordinator.core.scheduling;
 
-import dev.millrace.coordinator.core.recovery.DiskSpacePolicy;
-import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.HostEstimator;
 import dev.millrace.coordinator.core.cluster.LivenessMonitor;
@@ -14,6 +12,7 @@ import dev.millrace.coordinator.core.graph.ProgressTracker;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.graph.Timeline;
 import dev.millrace.coordinator.core.recovery.BackupPolicy;
+import dev.millrace.coordinator.core.recovery.DiskSpacePolicy;
 import dev.millrace.coordinator.core.recovery.FailoverGrace;
 import dev.millrace.coordinator.core.recovery.FetchFailurePolicy;
 import dev.millrace.coordinator.core.recovery.InventoryAdopter;
@@ -39,6 +38,7 @@ import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.Heartbeat;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
@@ -68,7 +68,7 @@ public final class Scheduler {
   private final InventoryAdopter inventories;
   private final FetchFailurePolicy fetchFailures;
   private final DiskSpacePolicy diskSpace;
-private final ExtraWorkGate gate;
+  private final ExtraWorkGate gate;
   private final BackupPolicy backups;
   private final SlowSourcePolicy slowSources;
   private final FailoverGrace grace;
@@ -101,7 +101,7 @@ private final ExtraWorkGate gate;
     backups = new BackupPolicy(clock, cluster, liveness, graph, catalog, gate);
     slowSources = new SlowSourcePolicy(cluster, liveness, fetchFailures, catalog, gate);
     diskSpace = new DiskSpacePolicy(outbox, clock, cluster, graph, catalog);
-grace = new FailoverGrace(config, clock, graph, gate);
+    grace = new FailoverGrace(config, clock, graph, gate);
     queue = new JobQueue(clock, cluster);
     assigner = new TaskAssigner(clock, cluster, estimator, graph, queue, scans, sampler);
     membership = new WorkerMembership(state, outbox, cluster, liveness, graph, catalog);
@@ -260,9 +260,7 @@ grace = new FailoverGrace(config, clock, graph, gate);
     return ReplicaAdvisor.chooseLogHosts(cluster, clock.getActiveMillis());
   }
 
-  
-
-public ClusterActivity describeCluster() {
+  public ClusterActivity describeCluster() {
     int busySlots =
         cluster.getWorkers().stream()
             .mapToInt(worker -> Math.min(worker.getAssignedSlotCount(), worker.getSlotCount()))
@@ -297,7 +295,7 @@ public ClusterActivity describeCluster() {
     for (Job job : graph.listJobs()) {
       job.runIsolated(() -> retries.checkPathsShared(job));
       job.runIsolated(() -> retries.checkTaskMemory(job));
-job.runIsolated(() -> diskSpace.checkSuspension(job));
+      job.runIsolated(() -> diskSpace.checkSuspension(job));
       job.runIsolated(() -> queue.checkDeadline(job, ends));
       job.runIsolated(() -> times.logTimesIfDue(job));
       if (hasNewWorkers) {
@@ -346,15 +344,15 @@ job.runIsolated(() -> diskSpace.checkSuspension(job));
     if (ended.hasResult()) {
       cluster.clearFault(attempt.getWorker(), Worker.Fault.LOCAL_FAILURE);
       assigner.onSuccess(attempt);
-diskSpace.onSuccess(attempt.getJob());
+      diskSpace.onSuccess(attempt.getJob());
       progress.onSuccess(attempt, ended);
       times.onSuccess(attempt, ended);
       winners.onSuccess(attempt, ended.getResult());
     } else {
       retries.onFailure(attempt, ended.getFailure());
-if (ended.getFailure().getCause() == FailureCause.WORKER_FAULT) {
-diskSpace.onWorkerFault(attempt.getJob());
-}
+      if (ended.getFailure().getCause() == FailureCause.WORKER_FAULT) {
+        diskSpace.onWorkerFault(attempt.getJob());
+      }
     }
   }
 }

@@ -1,8 +1,8 @@
 package dev.millrace.coordinator.core.scheduling;
 
-import dev.millrace.coordinator.core.graph.JobWorker;
-import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.JobWorker;
 
 /**
  * Limits the preemptions of a job whose attempts fail on storage. It would waste most slots that it

@@ -99,7 +99,9 @@ public final class MapOutputTracker implements GraphListener {
 
   /** Lists what each of the job's workers serves. */
   public List<OutputHolder> listHolders(Job job) {
-    return job.getJobWorkers().stream().map(jobWorker -> requireNonNull(findHolder(job, jobWorker.getWorker()))).toList();
+    return job.getJobWorkers().stream()
+        .map(jobWorker -> requireNonNull(findHolder(job, jobWorker.getWorker())))
+        .toList();
   }
 
   public long sumCopiedBytes(Job job) {

@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core.shuffle;
 
-import java.util.List;
 import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Worker;
@@ -15,6 +14,7 @@ import dev.millrace.protocol.message.MapResult;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -63,7 +63,7 @@ final class OutputCopier {
 
   private boolean isStopped;
 
-OutputCopier(Job job, Cluster cluster, ExtraWorkGate gate, TaskGraph graph) {
+  OutputCopier(Job job, Cluster cluster, ExtraWorkGate gate, TaskGraph graph) {
     this.job = job;
     this.cluster = cluster;
     this.gate = gate;

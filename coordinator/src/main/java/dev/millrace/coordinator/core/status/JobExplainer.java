@@ -57,7 +57,9 @@ public final class JobExplainer {
 
   /** Returns whether free slots would not let the job run. */
   private boolean isBlocked(Job job) {
-    return job.isStorageUnavailable() || job.getSuspendingJob() != null || (lacksAttempts(job) && cluster.findMemoryRefusal(job.getLedger().getRequest()) != null);
+    return job.isStorageUnavailable()
+        || job.getSuspendingJob() != null
+        || (lacksAttempts(job) && cluster.findMemoryRefusal(job.getLedger().getRequest()) != null);
   }
 
   private boolean isStalled(Job job) {
@@ -108,7 +110,9 @@ public final class JobExplainer {
     }
     Job suspendingJob = job.getSuspendingJob();
     if (suspendingJob != null) {
-      return "job " + suspendingJob.getLedger().getId() + " to end, because the workers' disks cannot hold the map output of both";
+      return "job "
+          + suspendingJob.getLedger().getId()
+          + " to end, because the workers' disks cannot hold the map output of both";
     }
     if (job.getInfrastructureFailure() != null) {
       return (job.isStorageUnavailable()

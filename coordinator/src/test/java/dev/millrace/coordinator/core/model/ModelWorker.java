@@ -70,7 +70,7 @@ public final class ModelWorker {
   public final String id;
   public final String host;
   public long diskCapacityBytes = 1L << 40;
-public double cpuSlowdown = 1;
+  public double cpuSlowdown = 1;
   public double diskSlowdown = 1;
   public double linkSlowdown = 1;
 
@@ -163,7 +163,12 @@ public double cpuSlowdown = 1;
   }
 
   public long getFreeDiskBytes() {
-    return Math.max(0, diskCapacityBytes - finished.values().stream().mapToLong(ended -> ended.getResult().getMap().getStoredBytes()).sum());
+    return Math.max(
+        0,
+        diskCapacityBytes
+            - finished.values().stream()
+                .mapToLong(ended -> ended.getResult().getMap().getStoredBytes())
+                .sum());
   }
 
   public long countCopies() {
@@ -314,7 +319,8 @@ public double cpuSlowdown = 1;
           WorkerMessage.newBuilder()
               .setHeartbeat(
                   Heartbeat.newBuilder()
-                      .setFreeDiskBytes(getFreeDiskBytes()).setDiskActivity(takeDiskActivity())
+                      .setFreeDiskBytes(getFreeDiskBytes())
+                      .setDiskActivity(takeDiskActivity())
                       .addAllTransfers(
                           transfers.values().stream().map(TransferTotal.Builder::build).toList())
                       .addAllAttempts(

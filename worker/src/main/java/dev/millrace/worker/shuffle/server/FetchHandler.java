@@ -32,7 +32,8 @@ record FetchHandler(
     JobOutputs outputs,
     RequestedRanges requestedRanges,
     ChunkLoader chunkLoader,
-    Predicate<Path> isOnFailedDisk, Predicate<Path> isOnHungDisk) {
+    Predicate<Path> isOnFailedDisk,
+    Predicate<Path> isOnHungDisk) {
   private static final Logger LOG = LoggerFactory.getLogger(FetchHandler.class);
 
   private static final int CHUNK_BYTES = ChunkLoader.MAX_CHUNK_BYTES;

@@ -70,7 +70,7 @@ public final class ShuffleServer implements AutoCloseable {
   private final ServerSocketChannel serverChannel;
   private final String workerId;
   private final Predicate<Path> isOnFailedDisk;
-private final Predicate<Path> isOnHungDisk;
+  private final Predicate<Path> isOnHungDisk;
   private final MergeExecutor mergeThreads;
   private final ChunkLoader chunkLoader = new ChunkLoader();
   private final Map<JobKey, FetchHandler> jobs = new ConcurrentHashMap<>();
@@ -81,9 +81,10 @@ private final Predicate<Path> isOnHungDisk;
       ServerSocketChannel serverChannel,
       String workerId,
       int mergeThreadCount,
-      Predicate<Path> isOnFailedDisk, Predicate<Path> isOnHungDisk) {
-this.isOnHungDisk = isOnHungDisk;
-this.isOnFailedDisk = isOnFailedDisk;
+      Predicate<Path> isOnFailedDisk,
+      Predicate<Path> isOnHungDisk) {
+    this.isOnHungDisk = isOnHungDisk;
+    this.isOnFailedDisk = isOnFailedDisk;
     this.serverChannel = serverChannel;
     this.workerId = workerId;
     mergeThreads = new MergeExecutor(mergeThreadCount, MAX_MERGE_MEMORY_BYTES);
@@ -93,7 +94,12 @@ this.isOnFailedDisk = isOnFailedDisk;
    * Binds {@code address}. All jobs together run at most {@code mergeThreadCount} merges at once.
    */
   public static ShuffleServer bind(
-      HostPort address, String workerId, int mergeThreadCount, Predicate<Path> isOnFailedDisk, Predicate<Path> isOnHungDisk) throws IOException {
+      HostPort address,
+      String workerId,
+      int mergeThreadCount,
+      Predicate<Path> isOnFailedDisk,
+      Predicate<Path> isOnHungDisk)
+      throws IOException {
     ServerSocketChannel channel = ServerSocketChannel.open();
     try {
       channel.setOption(StandardSocketOptions.SO_REUSEADDR, true);
@@ -142,7 +148,9 @@ this.isOnFailedDisk = isOnFailedDisk;
                     keys,
                     new JobOutputs(definition, keys.getEncoding(), mergeThreads, lossListener),
                     new RequestedRanges(),
-                    chunkLoader, isOnFailedDisk, isOnHungDisk))
+                    chunkLoader,
+                    isOnFailedDisk,
+                    isOnHungDisk))
         .outputs();
   }
 
