@@ -3,6 +3,7 @@ package dev.millrace.storage;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -153,9 +154,7 @@ final class InputLister {
     if (literal.isPresent()) {
       found = addPath(literal.get(), input.getName());
     } else if (Glob.isPattern(input.path())) {
-      for (String pattern : Glob.expandBraces(input.path())) {
-        found |= addMatches(input.withPath("/"), List.of(pattern.substring(1).split("/", -1)));
-      }
+      found = addAlternatives(input);
     } else {
       throw new StorageException("Input does not exist: " + input);
     }
@@ -165,6 +164,32 @@ final class InputLister {
               + input
               + (skippedPaths.isEmpty() ? "" : " (names that start with _ or . are skipped)"));
     }
+  }
+
+  /**
+   * Adds the matches of each alternative of a glob. Each must have files, as if a shell had made it
+   * an input of its own. Those that differ only after a wildcard in their last component, as in
+   * {@code *.{csv,tsv}}, count as one.
+   */
+  private boolean addAlternatives(StoragePath input) throws StorageException {
+    Map<String, Boolean> hasFileByStem = new LinkedHashMap<>();
+    for (String pattern : Glob.expandBraces(input.path())) {
+      List<String> components = List.of(pattern.substring(1).split("/", -1));
+      hasFileByStem.merge(
+          pattern.substring(0, pattern.lastIndexOf('/') + 1)
+              + components.getLast().replaceFirst("(?s)[*?\\[].*", "*"),
+          addMatches(input.withPath("/"), components),
+          Boolean::logicalOr);
+    }
+    boolean found = hasFileByStem.containsValue(true);
+    for (Map.Entry<String, Boolean> stem : hasFileByStem.entrySet()) {
+      if (found && !stem.getValue() && !allowEmpty) {
+        throw new StorageException(
+            "The alternative %s of input %s matches no files; remove it, or pass --allow-empty-input"
+                .formatted(stem.getKey(), input));
+      }
+    }
+    return found;
   }
 
   /** Applies the default authority and mount points to the components before the first pattern. */

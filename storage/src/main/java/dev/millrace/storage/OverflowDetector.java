@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.util.Optional;
 
 /**
- * Tells a write that fails because its own directory has filled the storage from one that has to
- * wait for room. It measures at once, since the writer deletes its file next.
+ * Tells a write that fails because its own job has filled the storage from one that has to wait for
+ * room. It measures at once, since the writer deletes its file next.
  */
 public final class OverflowDetector extends StorageOutput {
-  /** Measures the file's directory if {@code failure} may mean that there is no room. */
+  /** Measures the job's staging directory if {@code failure} may mean that there is no room. */
   @FunctionalInterface
   public interface UsageProbe {
     Optional<StorageUsage> measureUsage(String failure) throws IOException;
@@ -61,12 +61,13 @@ public final class OverflowDetector extends StorageOutput {
     output.close();
   }
 
-  private static StorageException classifyFailure(
+  /** Returns {@code failure}, or a {@link StorageOverflowException} where that applies. */
+  public static StorageException classifyFailure(
       StorageUnavailableException failure, UsageProbe probe) {
     try {
       Optional<StorageUsage> usage = probe.measureUsage(String.valueOf(failure.getMessage()));
       if (usage.isPresent() && usage.get().isFilledByDirectory()) {
-        return new StorageOverflowException(failure, usage.get().directoryBytes());
+        return new StorageOverflowException(failure, usage.get());
       }
     } catch (IOException e) {
       failure.addSuppressed(e);

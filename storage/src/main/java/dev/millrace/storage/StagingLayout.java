@@ -45,6 +45,18 @@ public record StagingLayout(StoragePath outputDirectory, UUID submissionId) {
     return !attemptDirectory.isLocal() || storage.exists(attemptDirectory);
   }
 
+  /** Returns the staging directory that holds {@code path}, or else the parent of {@code path}. */
+  public static StoragePath findRootOrParent(StoragePath path) {
+    for (StoragePath ancestor = path.getParent();
+        !ancestor.isRoot();
+        ancestor = ancestor.getParent()) {
+      if (isRootName(ancestor.getName())) {
+        return ancestor;
+      }
+    }
+    return path.getParent();
+  }
+
   static boolean isRootName(String name) {
     return name.startsWith(ROOT_PREFIX)
         && name.substring(ROOT_PREFIX.length()).matches("[0-9a-f-]{36}.*");

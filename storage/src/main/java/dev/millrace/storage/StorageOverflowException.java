@@ -1,15 +1,22 @@
 package dev.millrace.storage;
 
-/** A write failed, because the files of its own directory have filled the storage or a quota. */
+/** A write failed, because the files of its own job have filled the storage or a quota. */
 public final class StorageOverflowException extends StorageUnavailableException {
   private final long directoryBytes;
+  private final String reservingPath;
 
-  public StorageOverflowException(StorageUnavailableException cause, long directoryBytes) {
+  public StorageOverflowException(StorageUnavailableException cause, StorageUsage usage) {
     super(String.valueOf(cause.getMessage()), cause);
-    this.directoryBytes = directoryBytes;
+    directoryBytes = usage.directoryBytes();
+    reservingPath = usage.reservingPath();
   }
 
   public long getDirectoryBytes() {
     return directoryBytes;
+  }
+
+  /** Returns {@link StorageUsage#reservingPath}. */
+  public String getReservingPath() {
+    return reservingPath;
   }
 }

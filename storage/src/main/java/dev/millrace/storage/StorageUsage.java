@@ -3,21 +3,30 @@ package dev.millrace.storage;
 /**
  * The room in a storage system, or under a quota.
  *
- * @param directoryBytes what the files of one directory occupy, replicas included
- * @param capacityBytes 0 if it is unknown
+ * @param directoryBytes what the files below one directory occupy, replicas included
+ * @param isFilledByDirectory whether that directory is a cause of storage being full
+ * @param reservingPath the path below which each open file reserves room for a whole block, or ""
  */
-public record StorageUsage(long directoryBytes, long capacityBytes, long freeBytes) {
+public record StorageUsage(long directoryBytes, boolean isFilledByDirectory, String reservingPath) {
   /** Storage that is full beside a smaller share was filled by something else. */
   private static final int MIN_PERCENT_OF_CAPACITY = 2;
 
   private static final long MIN_BYTES_WITHOUT_CAPACITY = 64L << 20;
 
-  /** Returns whether the directory is a cause of storage being full. */
-  public boolean isFilledByDirectory() {
+  /** Describes a limit on names or inodes. */
+  public static StorageUsage ofEntries(long directoryBytes, long entryCount, long maxEntryCount) {
+    return new StorageUsage(
+        directoryBytes, entryCount * 100 / MIN_PERCENT_OF_CAPACITY > maxEntryCount, "");
+  }
+
+  /** Describes a limit on bytes. {@code capacityBytes} is 0 if it is unknown. */
+  public static StorageUsage ofBytes(
+      long directoryBytes, long capacityBytes, long freeBytes, String reservingPath) {
     long minBytes =
         capacityBytes > 0
             ? capacityBytes / 100 * MIN_PERCENT_OF_CAPACITY
             : MIN_BYTES_WITHOUT_CAPACITY;
-    return directoryBytes > minBytes && freeBytes < directoryBytes;
+    return new StorageUsage(
+        directoryBytes, directoryBytes > minBytes && freeBytes < directoryBytes, reservingPath);
   }
 }

@@ -93,6 +93,39 @@ class HdfsStorageTest extends StorageContract {
   }
 
   @Test
+  void countsTheFilesOfAllStagesAgainstASpaceQuota() throws IOException {
+    String staging = ".millrace-" + UUID.randomUUID();
+    writeFile(staging + "/stage-0/round-0/part-00000", "x".repeat(1 << 20));
+    setQuota(Long.MAX_VALUE, 4 << 20);
+
+    assertThatThrownBy(() -> writeFile(staging + "/stage-1/attempts/reduce-0", "x"))
+        .isInstanceOfSatisfying(
+            StorageOverflowException.class,
+            e -> {
+              assertThat(e.getDirectoryBytes()).isEqualTo(3 << 20);
+              assertThat(e.getReservingPath()).isEqualTo(root.path());
+            });
+  }
+
+  @Test
+  void recognizesItsOwnOverflowOfANameQuota() throws IOException {
+    StoragePath attempts =
+        writeFile(".millrace-" + UUID.randomUUID() + "/attempts/a", "").getParent();
+    setQuota(4, Long.MAX_VALUE);
+
+    assertThatThrownBy(() -> storage.createFile(attempts.resolve("b")))
+        .isInstanceOf(StorageOverflowException.class);
+    assertThatThrownBy(() -> storage.createDirectory(attempts.resolve("b")))
+        .isInstanceOf(StorageOverflowException.class);
+  }
+
+  private void setQuota(long nameCount, long spaceBytes) throws IOException {
+    try (var client = new DFSClient(URI.create(hdfs.getRoot().toString()), new Configuration())) {
+      client.getNamenode().setQuota(root.path(), nameCount, spaceBytes, null);
+    }
+  }
+
+  @Test
   void listsTheTargetOfAViewFsLink(@TempDir Path configuration) throws IOException {
     writeFile("mounted/stale.tsv", "x");
     StoragePath expected = writeFile("current/day/a.tsv", "x");

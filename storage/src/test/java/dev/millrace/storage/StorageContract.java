@@ -209,8 +209,21 @@ abstract class StorageContract {
     assertThat(pinNames(root.resolve("*/a.gz"))).hasSize(3);
     assertThat(pinNames(root.resolve("d=0?/*.gz"))).containsExactly("d=01/a.gz", "d=02/a.gz");
     assertThat(pinNames(root.resolve("d=[^0][0-9]"))).containsExactly("d=13/a.gz");
-    assertThat(pinNames(root.resolve("{d=01/{b,c}.txt,note}")))
-        .containsExactly("d=01/b.txt", "note");
+    assertThat(pinNames(root.resolve("{d=01/{a.gz,b.txt},note}")))
+        .containsExactly("d=01/a.gz", "d=01/b.txt", "note");
+  }
+
+  @Test
+  void refusesAnAlternativeWithoutFilesUnlessItIsASuffix() throws IOException {
+    writeFile("logs/06/a.tsv", "");
+
+    for (String input : List.of("logs/{06,07}", "logs/0{6,7}/*.{csv,tsv}", "*/{06,07}*")) {
+      assertThatThrownBy(() -> pinNames(root.resolve(input)))
+          .hasMessageFindingMatch("alternative \\S*/07");
+      assertThat(InputManifest.pinInputs(storage, List.of(root.resolve(input)), true).files())
+          .hasSize(1);
+    }
+    assertThat(pinNames(root.resolve("logs/06/*.{csv,tsv}"))).containsExactly("logs/06/a.tsv");
   }
 
   @Test

@@ -8,12 +8,12 @@ import dev.millrace.storage.OverflowDetector;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.Permissions;
+import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
-import dev.millrace.storage.StorageUsage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
@@ -134,20 +134,12 @@ public final class FileStorage implements Storage {
 
   @Override
   public StorageOutput createFile(StoragePath file) throws StorageException {
-    return OverflowDetector.createFile(
-        () -> createOutput(file), failure -> measureUsage(file.getParent(), failure));
+    return OverflowDetector.createFile(() -> createOutput(file), createUsageProbe(file));
   }
 
-  private Optional<StorageUsage> measureUsage(StoragePath directory, String failure)
-      throws IOException {
-    boolean isOverQuota = failure.contains("quota exceeded");
-    if (!isOverQuota && !failure.startsWith("No space left on device")) {
-      return Optional.empty();
-    }
-    long directoryBytes = listDirectory(directory).stream().mapToLong(FileStatus::length).sum();
-    return Optional.of(
-        new StorageUsage(
-            directoryBytes, isOverQuota ? 0 : toLocalPath(directory).toFile().getTotalSpace(), 0));
+  private static OverflowDetector.UsageProbe createUsageProbe(StoragePath path) {
+    return failure ->
+        FileUsage.measureUsage(toLocalPath(StagingLayout.findRootOrParent(path)), failure);
   }
 
   private FileOutput createOutput(StoragePath file) throws StorageException {
@@ -168,8 +160,12 @@ public final class FileStorage implements Storage {
     try {
       Files.createDirectory(localPath);
     } catch (IOException e) {
-      if (!Files.isDirectory(localPath)) {
-        throw translateException(directory, e);
+      // Files.isDirectory would take an I/O error for another kind of file.
+      if (findCachedStatus(directory).filter(FileStatus::isDirectory).isEmpty()) {
+        StorageException failure = translateException(directory, e);
+        throw failure instanceof StorageUnavailableException unavailable
+            ? OverflowDetector.classifyFailure(unavailable, createUsageProbe(directory))
+            : failure;
       }
     }
   }

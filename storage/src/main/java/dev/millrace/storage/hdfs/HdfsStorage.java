@@ -12,10 +12,12 @@ import dev.millrace.storage.OverflowDetector;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.Permissions;
 import dev.millrace.storage.PinnedFile;
+import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUnavailableException;
 import dev.millrace.storage.TransferMeter;
 import java.io.IOException;
 import java.io.InputStream;
@@ -165,19 +167,32 @@ public final class HdfsStorage implements Storage {
     validatePath(file);
     return OverflowDetector.createFile(
         () -> outputFiles.createFile(file, () -> preferences.writeHosts(), meter),
-        failure ->
-            callHadoop(file, () -> HdfsUsage.measureUsage(fileSystem, file.getParent(), failure)));
+        createUsageProbe(file));
+  }
+
+  private OverflowDetector.UsageProbe createUsageProbe(StoragePath path) {
+    return failure ->
+        callHadoop(
+            path,
+            () ->
+                HdfsUsage.measureUsage(fileSystem, StagingLayout.findRootOrParent(path), failure));
   }
 
   @Override
   public void createDirectory(StoragePath directory) throws StorageException {
-    callHadoop(
-        directory, () -> fileSystem.mkdir(toHadoopPath(directory), FsPermission.getDirDefault()));
+    try {
+      callHadoop(
+          directory, () -> fileSystem.mkdir(toHadoopPath(directory), FsPermission.getDirDefault()));
+    } catch (StorageUnavailableException e) {
+      throw OverflowDetector.classifyFailure(e, createUsageProbe(directory));
+    }
   }
 
   @Override
   public void createDirectories(StoragePath directory) throws StorageException {
     callHadoop(directory, () -> fileSystem.mkdirs(toHadoopPath(directory)));
+    runHadoop(
+        directory, () -> RouterMounts.checkOneNameService(fileSystem, toHadoopPath(directory)));
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.hadoop.fs.ContentSummary;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FsStatus;
 import org.apache.hadoop.fs.Path;
@@ -13,7 +14,13 @@ import org.apache.hadoop.fs.Path;
 /** Measures a directory after a write that HDFS may have refused for lack of room. */
 final class HdfsUsage {
   private static final Pattern SPACE_QUOTA =
-      Pattern.compile("DiskSpace quota of .* is exceeded: quota = (\\d+) B");
+      Pattern.compile("DiskSpace quota of (.*) is exceeded: quota = (\\d+) B");
+  private static final Pattern NAME_QUOTA =
+      Pattern.compile("NameSpace quota .* is exceeded: quota=(\\d+) file count");
+
+  /** This message rounds the quota, which therefore counts as unknown. */
+  private static final Pattern STORAGE_TYPE_QUOTA =
+      Pattern.compile("Quota by storage type : \\w+ on path : (.*) is exceeded");
 
   /** The messages are the same when the DataNodes are full and when they are down. */
   private static final Pattern NO_DATANODE = Pattern.compile("could only be|DataNodes can store");
@@ -22,21 +29,45 @@ final class HdfsUsage {
 
   static Optional<StorageUsage> measureUsage(
       FileSystem fileSystem, StoragePath directory, String failure) throws IOException {
-    Matcher quota = SPACE_QUOTA.matcher(failure);
-    boolean isOverQuota = quota.find();
-    if (!isOverQuota && !NO_DATANODE.matcher(failure).find()) {
-      return Optional.empty();
+    Matcher spaceQuota = SPACE_QUOTA.matcher(failure);
+    Matcher nameQuota = NAME_QUOTA.matcher(failure);
+    Matcher typeQuota = STORAGE_TYPE_QUOTA.matcher(failure);
+    var path = new Path(null, null, directory.path());
+    if (nameQuota.find()) {
+      ContentSummary summary = fileSystem.getContentSummary(path);
+      return Optional.of(
+          StorageUsage.ofEntries(
+              summary.getLength(),
+              summary.getFileAndDirectoryCount(),
+              Long.parseLong(nameQuota.group(1))));
     }
-    long directoryBytes =
-        fileSystem.getContentSummary(new Path(null, null, directory.path())).getSpaceConsumed();
-    if (isOverQuota) {
-      return Optional.of(new StorageUsage(directoryBytes, Long.parseLong(quota.group(1)), 0));
+    if (spaceQuota.find()) {
+      return Optional.of(
+          StorageUsage.ofBytes(
+              measureBytes(fileSystem, path),
+              Long.parseLong(spaceQuota.group(2)),
+              0,
+              spaceQuota.group(1)));
+    }
+    if (typeQuota.find()) {
+      return Optional.of(
+          StorageUsage.ofBytes(measureBytes(fileSystem, path), 0, 0, typeQuota.group(1)));
+    }
+    if (!NO_DATANODE.matcher(HdfsErrors.removePaths(failure, directory)).find()) {
+      return Optional.empty();
     }
     FsStatus status = fileSystem.getStatus();
     return status.getCapacity() == 0
         ? Optional.empty()
         : Optional.of(
-            new StorageUsage(
-                directoryBytes, status.getUsed() + status.getRemaining(), status.getRemaining()));
+            StorageUsage.ofBytes(
+                measureBytes(fileSystem, path),
+                status.getUsed() + status.getRemaining(),
+                status.getRemaining(),
+                "/"));
+  }
+
+  private static long measureBytes(FileSystem fileSystem, Path directory) throws IOException {
+    return fileSystem.getContentSummary(directory).getSpaceConsumed();
   }
 }

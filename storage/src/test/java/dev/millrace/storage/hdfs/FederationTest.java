@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.millrace.storage.FileRange;
 import dev.millrace.storage.HdfsProcesses;
 import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.replica.NewFile;
 import dev.millrace.storage.replica.ReplicaChannel;
@@ -21,6 +22,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.ContentSummary;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FilterFileSystem;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
@@ -121,6 +125,30 @@ class FederationTest {
       } else {
         assertThat(file.openStoredRange(RANGE, servers)).hasContent("right");
       }
+    }
+  }
+
+  @Test
+  void refusesADirectoryThatIsInSeveralNameServices() throws IOException {
+    storage.createDirectories(hdfs.getRoot().resolve("parent/empty"));
+    storage.createDirectories(hdfs.getRoot().resolve("parent"));
+    try (var router =
+        new FilterFileSystem(
+            FileSystem.newInstance(URI.create(hdfs.getRoot().toString()), CONFIGURATION)) {
+          @Override
+          public ContentSummary getContentSummary(org.apache.hadoop.fs.Path path)
+              throws IOException {
+            return new ContentSummary.Builder()
+                .directoryCount(2 * fs.getContentSummary(path).getDirectoryCount())
+                .build();
+          }
+        }) {
+      assertThatThrownBy(
+              () ->
+                  RouterMounts.checkOneNameService(
+                      router, new org.apache.hadoop.fs.Path("/parent/empty")))
+          .isExactlyInstanceOf(StorageException.class)
+          .hasMessageContaining("over 2 name services");
     }
   }
 }
