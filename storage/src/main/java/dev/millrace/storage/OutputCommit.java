@@ -18,7 +18,9 @@ import org.slf4j.LoggerFactory;
  * </pre>
  *
  * The new output is published, or the old one restored, only after that rename. A process that was
- * paused before its move therefore finds no target for it.
+ * paused before its move therefore finds no target for it. Without an overwrite, an empty {@code
+ * sealed/} is created before the publication. An {@code output/} that is missing before then was
+ * deleted, not published.
  *
  * @param workDirectory in the job's staging directory
  * @param identity the {@link Storage#findIdentity} of {@code output/}, or "" if it is unknown
@@ -29,6 +31,7 @@ public record OutputCommit(
   private static final String SWAP_NAME = "swap";
   private static final String SEALED_NAME = "sealed";
   private static final String OLD_NAME = "old";
+  private static final String TOMBSTONE_NAME = "tombstone";
 
   /**
    * Where directories are published.
@@ -76,7 +79,9 @@ public record OutputCommit(
   public static boolean hasStarted(Storage storage, StoragePath workDirectory)
       throws StorageException {
     return findMovedOutput(storage, workDirectory).isPresent()
-        || !storage.exists(workDirectory.resolve(OUTPUT_NAME));
+        || (!storage.exists(workDirectory.resolve(OUTPUT_NAME))
+            && (storage.exists(workDirectory.resolve(SEALED_NAME))
+                || storage.exists(workDirectory.resolve(TOMBSTONE_NAME))));
   }
 
   /** Returns the old output if it has left its path, and the new one has not taken it. */
@@ -124,6 +129,9 @@ public record OutputCommit(
       }
       if (mayOverwrite) {
         sealSwapDirectory();
+      } else {
+        storage.createDirectory(workDirectory.resolve(SEALED_NAME));
+        storage.syncDirectory(workDirectory);
       }
       storage.publishIfAbsent(getSource(), targets.output());
     } catch (StorageException e) {
@@ -182,7 +190,8 @@ public record OutputCommit(
     // appeared.
     // The work directory is checked last: it is renamed away before its entries are deleted.
     if (!isAtOutputPath
-        && (storage.exists(getTombstone())
+        && (!(identity.isEmpty() || storage.exists(workDirectory.resolve(SEALED_NAME)))
+            || storage.exists(getTombstone())
             || storage.exists(workDirectory.resolve(SWAP_NAME))
             || !storage.exists(workDirectory))) {
       return restoreOldOutput();
@@ -264,7 +273,7 @@ public record OutputCommit(
   }
 
   private StoragePath getTombstone() {
-    return workDirectory.resolve("tombstone");
+    return workDirectory.resolve(TOMBSTONE_NAME);
   }
 
   private StoragePath getBadRecords() {

@@ -121,14 +121,6 @@ public record OutputListing(
     return HexFormat.of().formatHex(digest.digest());
   }
 
-  /** Returns the part files, without the markers and checksums that other tools add. */
-  public List<FileStatus> listParts() {
-    return files.values().stream()
-        .map(LocatedStatus::status)
-        .filter(OutputListing::isPart)
-        .toList();
-  }
-
   /** Returns the skipped records that backfills have left beside their partitions. */
   List<FileStatus> listBadRecordDirectories() {
     return files.values().stream()

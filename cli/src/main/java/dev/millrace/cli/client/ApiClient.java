@@ -6,6 +6,7 @@ import dev.millrace.cli.client.HttpTransport.Body;
 import dev.millrace.cli.client.HttpTransport.Call;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
+import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.JobReport;
 import dev.millrace.coordinator.core.view.JobStatus;
@@ -148,6 +149,10 @@ public final class ApiClient {
 
   public IssuedToken issueToken(TokenRequest request) {
     return sendRequest("POST", "/tokens", request, IssuedToken.class);
+  }
+
+  public Caller getCaller() {
+    return sendRequest("GET", "/caller", null, Caller.class);
   }
 
   public List<TokenView> listTokens() {

@@ -1,21 +1,19 @@
 package dev.millrace.cli.jobs;
 
 import dev.millrace.coordinator.core.view.JobReport.OutputFileView;
+import dev.millrace.storage.FileChecksum;
 import dev.millrace.storage.OutputListing;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
 
 /** Compares a directory with the file names, lengths and checksums of a job's report. */
 record OutputVerifier(Storage storage, StoragePath directory) {
@@ -36,20 +34,18 @@ record OutputVerifier(Storage storage, StoragePath directory) {
   }
 
   private Optional<String> findProblem(OutputFileView expected) {
-    var checksum = new CRC32C();
-    long length;
-    try (var input =
-        new CheckedInputStream(storage.openFile(directory.resolve(expected.path()), 0), checksum)) {
-      length = input.transferTo(OutputStream.nullOutputStream());
+    FileChecksum actual;
+    try {
+      actual = FileChecksum.computeChecksum(storage, directory.resolve(expected.path()));
     } catch (PathNotFoundException e) {
       return Optional.of("is missing");
     } catch (IOException e) {
       return Optional.of("cannot be read: " + e.getMessage());
     }
-    if (length != expected.length()) {
-      return Optional.of("has " + length + " bytes, expected " + expected.length());
+    if (actual.length() != expected.length()) {
+      return Optional.of("has " + actual.length() + " bytes, expected " + expected.length());
     }
-    String crc32c = HexFormat.of().toHexDigits((int) checksum.getValue());
+    String crc32c = HexFormat.of().toHexDigits(actual.crc32c());
     return crc32c.equals(expected.crc32c())
         ? Optional.empty()
         : Optional.of("has CRC32C " + crc32c + ", expected " + expected.crc32c());

@@ -1,5 +1,8 @@
 package dev.millrace.cli.jobs;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.millrace.cli.client.ApiClient;
 import dev.millrace.cli.submit.DataOptions;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
@@ -33,8 +36,15 @@ public final class VerifyCommand extends JobCommand {
 
   @Override
   public Integer call() throws IOException {
-    JobReport report = connection.createClient().getReport(jobId);
+    ApiClient client = connection.createClient();
+    JobReport latest = client.getReport(jobId);
+    JobReport report = requireNonNullElse(latest.committedRun(), latest);
     JobSummary job = report.status().summary();
+    if (!client.getCaller().canActAs(job.user())) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "only user " + job.user() + " and administrators can see the files of job " + jobId);
+    }
     if (job.state() != JobState.COMMITTED) {
       throw new CommandException(
           ExitCode.FAILED, "job " + jobId + " is " + job.state() + " and has no output to verify");
@@ -58,14 +68,18 @@ public final class VerifyCommand extends JobCommand {
     return (result.intact() ? ExitCode.SUCCESS : ExitCode.FAILED).getValue();
   }
 
-  /** The coordinator drops the lists of old, large reports. A pipeline lists only some tasks. */
+  /**
+   * The coordinator drops the lists of old, large reports, and a restored log lacks tasks and
+   * stages. A pipeline lists only some tasks.
+   */
   private static boolean listsAllFiles(JobReport report) {
     JobSummary job = report.status().summary();
     return report.status().stages().isEmpty()
         ? report.partitions().size()
             >= (job.reduces().total() > 0 ? job.reduces() : job.maps()).total()
-        : report.outputFiles().stream().mapToLong(JobReport.OutputFileView::length).sum()
-            == report.status().totals().outputBytes();
+        : report.status().stages().stream().allMatch(stage -> stage.resultRecords() != null)
+            && report.outputFiles().stream().mapToLong(JobReport.OutputFileView::length).sum()
+                == report.status().totals().outputBytes();
   }
 
   private static String formatResult(Verification result) {

@@ -127,13 +127,15 @@ public final class JobFormatter {
       case CANCELLED -> "cancelled after " + formatDuration(stage.elapsedMillis());
       case FAILED -> "failed after " + formatDuration(stage.elapsedMillis());
       case FINISHED ->
-          "%s to %s in %s; %s, %s"
-              .formatted(
-                  formatCount(stage.inputRecords(), "record"),
-                  formatCount(requireNonNull(stage.resultRecords())),
-                  formatDuration(stage.elapsedMillis()),
-                  formatCount(stage.mapCount(), "map"),
-                  formatCount(stage.reducerCount(), "reduce"));
+          stage.resultRecords() == null
+              ? "finished; the restored log lacks its totals"
+              : "%s to %s in %s; %s, %s"
+                  .formatted(
+                      formatCount(stage.inputRecords(), "record"),
+                      formatCount(stage.resultRecords()),
+                      formatDuration(stage.elapsedMillis()),
+                      formatCount(stage.mapCount(), "map"),
+                      formatCount(stage.reducerCount(), "reduce"));
     };
   }
 

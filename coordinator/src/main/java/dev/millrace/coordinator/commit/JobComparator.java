@@ -7,20 +7,16 @@ import dev.millrace.coordinator.core.event.StorageResult.Difference;
 import dev.millrace.protocol.log.InputFileSummary;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobSubmitted;
-import dev.millrace.protocol.log.JobTotals;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.security.Digests;
-import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
 import dev.millrace.storage.ListingScope;
-import dev.millrace.storage.OutputListing;
 import dev.millrace.storage.OutputPathChecker;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import java.security.MessageDigest;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -67,9 +63,13 @@ record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
         return Difference.OUTPUT_DELETED;
       }
       if (!isSamePath
-          || !(job.getOutputIdentity().isEmpty() || job.getOutputIdentity().equals(identity.get()))
-          || !hasOriginalParts(output)) {
+          || !(job.getOutputIdentity().isEmpty()
+              || job.getOutputIdentity().equals(identity.get()))) {
         return Difference.OUTPUT_CHANGED;
+      }
+      Difference difference = new OutputComparator(storage, job, output).findDifference();
+      if (difference != Difference.NONE) {
+        return difference;
       }
     } else if (!isSamePath) {
       return Difference.OUTPUT_CHANGED;
@@ -77,35 +77,20 @@ record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
     // An input that has become empty has changed. Whether it may be empty is for the new request.
     JobRequest request =
         job.getSubmission().getRequest().toBuilder().setAllowEmptyInput(true).build();
-    return isSameInput(pinInputs(storage, request, scope))
+    InputManifest manifest = pinInputs(storage, request, scope);
+    return isSameInput(manifest) && hasSameNamedInputs(request, manifest)
         ? Difference.NONE
         : Difference.INPUT_CHANGED;
   }
 
-  private boolean hasOriginalParts(StoragePath output) throws StorageException {
-    OutputListing listing = OutputListing.listOutput(storage, output);
-    if (!job.getOutputDigest().isEmpty()) {
-      return job.getOutputDigest().equals(listing.computeDigest());
-    }
-    // The log is of version 1 or 2, or was restored from before the commit.
-    List<FileStatus> parts = listing.listParts();
-    if (parts.stream().anyMatch(this::wasModifiedAfterCommit)) {
-      return false;
-    }
-    JobTotals totals = job.getTotals();
-    int taskCount = totals.getReducerCount() > 0 ? totals.getReducerCount() : totals.getMapCount();
-    if (totals.getFinishedMapCount() + totals.getFinishedReducerCount()
-        < totals.getMapCount() + totals.getReducerCount()) {
-      return true; // A restored log has no totals to compare.
-    }
-    // Version 1 of the log has no identity, and one file for each task.
-    return parts.size()
-            == (job.getOutputIdentity().isEmpty() ? taskCount : totals.getOutputFileCount())
-        && parts.stream().mapToLong(FileStatus::length).sum() == totals.getOutputBytes();
-  }
-
-  private boolean wasModifiedAfterCommit(FileStatus part) {
-    return TimeUnit.NANOSECONDS.toMillis(part.modificationTimeNanos()) > job.getEndEpochMillis();
+  private boolean hasSameNamedInputs(JobRequest request, InputManifest manifest)
+      throws StorageException {
+    Optional<PipelinePlanner> planner = PipelinePlanner.forRequest(storage, request);
+    return planner.isEmpty()
+        || new NamedInputComparator(request, job.getSubmission().getPlan().getPipeline(), manifest)
+            .areUnchanged(
+                planner.get().pinNamedInputs(manifest, input -> pinInputs(storage, input, scope)),
+                /* hasNewFiles= */ false);
   }
 
   private boolean isSameInput(InputManifest manifest) {

@@ -66,8 +66,7 @@ final class OutputAssembler {
       return new StorageResult.Assembled(staging.getOutputIdentity(round), listing.computeDigest());
     }
     return staging.hasRoundAfter(operation.round())
-        ? new StorageResult.Unavailable(
-            "A newer leader has moved the files to a later commit round")
+        ? new StorageResult.FilesMoved()
         : new StorageResult.FilesLost(lostParts);
   }
 

@@ -52,9 +52,8 @@ final class PipelinePlanner {
         .map(graph -> new PipelinePlanner(storage, request, graph));
   }
 
-  /** Pins the input of every stage. {@code plan} and {@code manifest} cover all of those files. */
-  JobPlan planFirstStage(JobPlan plan, InputManifest manifest, InputPinner pinner)
-      throws StorageException {
+  /** {@code plan} and {@code manifest} cover the files of all {@code inputs}. */
+  JobPlan planFirstStage(JobPlan plan, InputManifest manifest, Map<String, InputManifest> inputs) {
     PipelinePlan.Builder pipeline =
         PipelinePlan.newBuilder()
             .setIsBackfill(request.getProgram().containsSettings(Backfill.SETTING));
@@ -64,26 +63,46 @@ final class PipelinePlanner {
       pipeline.addInputFiles(
           InputFileSummary.newBuilder().setUri(file.path().toString()).setLength(file.length()));
     }
+    inputs.forEach(
+        (name, files) -> {
+          pipeline.putSources(new Source(false, name).toString(), planSource(files));
+          pipeline.putInputDigests(name, JobComparator.computeDigest(files));
+        });
+    return planStage(plan, pipeline);
+  }
+
+  /** Returns the files of each input by its name. {@code manifest} has those of all inputs. */
+  Map<String, InputManifest> pinNamedInputs(InputManifest manifest, InputPinner pinner)
+      throws StorageException {
+    Map<String, InputManifest> inputs = new TreeMap<>();
     for (String name : graph.listInputNames()) {
       List<String> uris =
           PipelineGraph.selectInputUris(
               request.getProgram().getSettingsMap(), name, request.getInputUrisList());
-      InputManifest files =
+      inputs.put(
+          name,
           uris.equals(request.getInputUrisList())
               ? manifest
               : pinner.pinInputs(
-                  request.toBuilder().clearInputUris().addAllInputUris(uris).build());
-      pipeline.putSources(new Source(false, name).toString(), planSource(files));
+                  request.toBuilder().clearInputUris().addAllInputUris(uris).build()));
     }
-    return planStage(plan, pipeline);
+    return inputs;
   }
 
   JobPlan planNextStage(StorageOperation.PlanNextStage operation) throws StorageException {
     JobPlan plan = operation.plan();
-    StoragePath directory =
-        PipelineStaging.getStageDirectory(storage, plan).getRound(operation.round()).directory();
+    StagingDirectory.Round round =
+        PipelineStaging.getStageDirectory(storage, plan).getRound(operation.round());
     FinishedStage finished =
-        operation.finished().toBuilder().setDirectoryUri(directory.toString()).build();
+        operation.finished().toBuilder()
+            .setDirectoryUri(round.directory().toString())
+            .setIsPublished(
+                graph.stages().get(plan.getPipeline().getFinishedStagesCount()).isPublished())
+            .setRecordDigest(
+                StageLayout.Result.pinResult(
+                        storage, round.getOutput(), operation.finished().getRecordFileCount())
+                    .digest())
+            .build();
     if (finished.getPartitionsCount() > 0) {
       StoragePath rows =
           PipelineStaging.getRound(finished).getOutput().resolve(StageLayout.ROW_DIRECTORY);
@@ -159,8 +178,10 @@ final class PipelinePlanner {
     return mapped.build();
   }
 
-  private static StageLayout.Result locateResult(FinishedStage stage) {
+  static StageLayout.Result locateResult(FinishedStage stage) {
     return new StageLayout.Result(
-        PipelineStaging.getRound(stage).getOutput(), stage.getRecordFileCount());
+        PipelineStaging.getRound(stage).getOutput(),
+        stage.getRecordFileCount(),
+        stage.getRecordDigest());
   }
 }

@@ -9,6 +9,7 @@ import dev.millrace.protocol.log.PipelinePlan;
 import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.storage.Backfill;
 import dev.millrace.storage.ConcurrentCalls;
+import dev.millrace.storage.OutputCommit;
 import dev.millrace.storage.OutputListing;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
@@ -16,6 +17,7 @@ import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.pipeline.StageLayout;
+import java.util.Optional;
 
 /**
  * The staging directory of a pipeline. Stage N has a {@link StagingDirectory} of its own, {@code
@@ -65,7 +67,7 @@ final class PipelineStaging {
             && !storage
                 .listDirectory(new StagingDirectory(storage, plan).getRound(0).getOutput())
                 .isEmpty()
-        ? new StorageResult.Unavailable("A newer leader has collected the stage's files")
+        ? new StorageResult.FilesMoved()
         : result;
   }
 
@@ -87,6 +89,23 @@ final class PipelineStaging {
                       output.computeDigest(
                           Backfill.getStagePrefix(name, pipeline.getIsBackfill()))))) {
         throw StageLayout.createDamageError(name);
+      }
+    }
+  }
+
+  /** Fails if a finished stage has lost its result or, once they are collected, its rows. */
+  static void verifyFinishedStages(Storage storage, JobPlan plan) throws StorageException {
+    PipelinePlan pipeline = plan.getPipeline();
+    Optional<Round> round = new StagingDirectory(storage, plan).findRound(0);
+    if (round.isEmpty() || OutputCommit.hasStarted(storage, round.get().directory())) {
+      return; // The job was deleted or is being committed, so it must not run again.
+    }
+    if (pipeline.getFinishedStagesCount() == pipeline.getStageNamesCount()) {
+      collectStages(storage, plan);
+      verifyPublishedStages(pipeline, OutputListing.listOutput(storage, round.get().getOutput()));
+    } else {
+      for (FinishedStage stage : pipeline.getFinishedStagesList()) {
+        PipelinePlanner.locateResult(stage).pinFiles(storage);
       }
     }
   }
@@ -133,6 +152,8 @@ final class PipelineStaging {
             rows,
             target.getOutput(),
             Backfill.getStagePrefix(name, pipeline.getIsBackfill()));
+      } else if (stage.getIsPublished() && !pipeline.getIsBackfill()) {
+        storage.createDirectory(target.getOutput().resolve(name));
       }
       if (stage.getTotals().getBadRecords() > 0) {
         storage.createDirectory(target.getBadRecords());

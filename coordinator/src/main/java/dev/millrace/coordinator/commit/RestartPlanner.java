@@ -9,7 +9,9 @@ import dev.millrace.storage.InputManifest;
 import dev.millrace.storage.ListingScope;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -32,15 +34,26 @@ record RestartPlanner(Storage storage, StorageOperation.PlanRestart operation, L
     InputManifest manifest = listPinnedInput();
     Set<String> versions =
         manifest.files().stream().map(RestartPlanner::formatVersion).collect(Collectors.toSet());
-    JobPlan firstStage =
-        PipelinePlanner.forRequest(storage, operation.request())
-            .orElseThrow()
-            .planFirstStage(
-                plan.build(),
-                manifest,
-                input -> listFiles(input, file -> versions.contains(formatVersion(file))));
-    listPinnedInput(); // A named input would lack a file that has changed since the first listing.
-    return firstStage;
+    PipelinePlanner planner =
+        PipelinePlanner.forRequest(storage, operation.request()).orElseThrow();
+    Set<String> listedVersions = new HashSet<>();
+    Map<String, InputManifest> inputs =
+        planner.pinNamedInputs(
+            manifest,
+            input ->
+                listFiles(
+                    input,
+                    file -> {
+                      String version = formatVersion(file);
+                      listedVersions.add(version);
+                      return versions.contains(version);
+                    }));
+    if (!new NamedInputComparator(operation.request(), plan.getPipeline(), manifest)
+        .areUnchanged(inputs, !versions.containsAll(listedVersions))) {
+      throw new StorageException(
+          "A named input may have other files than it had at the submission");
+    }
+    return planner.planFirstStage(plan.build(), manifest, inputs);
   }
 
   private InputManifest listPinnedInput() throws StorageException {

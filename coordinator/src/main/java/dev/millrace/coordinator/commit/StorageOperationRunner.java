@@ -62,6 +62,10 @@ public final class StorageOperationRunner {
                         new JobComparator(storage, compare.earlier(), scope).findDifference()));
         case StorageOperation.VerifyStaging verify ->
             new StagingDirectory(storage, verify.plan()).verifyState(verify.outputIdentity());
+        case StorageOperation.VerifyStages verify -> {
+          PipelineStaging.verifyFinishedStages(storage, verify.plan());
+          yield new StorageResult.Done();
+        }
         case StorageOperation.DeleteAttemptFiles delete -> {
           new StagingDirectory(storage, delete.plan()).deleteAttemptFiles();
           yield new StorageResult.Done();

@@ -83,7 +83,12 @@ final class SubmissionChecker {
               ? pipeline
                   .get()
                   .planFirstStage(
-                      plan, manifest, input -> JobComparator.pinInputs(storage, input, scope))
+                      plan,
+                      manifest,
+                      pipeline
+                          .get()
+                          .pinNamedInputs(
+                              manifest, input -> JobComparator.pinInputs(storage, input, scope)))
               : plan);
     } catch (IllegalArgumentException e) {
       return new StorageResult.Failed(String.valueOf(e.getMessage()));

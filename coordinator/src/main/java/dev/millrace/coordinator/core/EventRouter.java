@@ -13,6 +13,7 @@ import dev.millrace.coordinator.core.job.StorageDispatcher;
 import dev.millrace.coordinator.core.scheduling.Scheduler;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.DurableState;
+import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.JobMarker;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
@@ -48,6 +49,7 @@ final class EventRouter {
     LeaderElected.Builder elected =
         state.getLeader().toBuilder()
             .setEpoch(state.getLeader().getEpoch() + 1)
+            .setFirstAttemptNumber(JobLedger.drawFirstAttemptNumber(random))
             .setBuildId(config.buildId());
     if (elected.getClusterId().isEmpty()) {
       elected.setClusterId(new UUID(random.nextLong(), random.nextLong()).toString());

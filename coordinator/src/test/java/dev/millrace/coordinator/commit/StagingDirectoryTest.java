@@ -3,7 +3,11 @@ package dev.millrace.coordinator.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.coordinator.core.event.StorageResult;
+import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.protocol.message.JobKey;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.file.FileStorage;
 import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,5 +36,30 @@ class StagingDirectoryTest {
       StagingDirectory.deleteRoot(storage, StoragePath.of(root));
       assertThat(root).doesNotExist();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tellsADeletedRoundFromAPublishedOne(boolean isPublished) throws IOException {
+    var storage = new FileStorage();
+    JobPlan plan =
+        JobPlanner.setStagingPaths(
+                JobPlan.newBuilder().setOutputUri(directory.resolve("output").toString()),
+                JobKey.getDefaultInstance())
+            .build();
+    var staging = new StagingDirectory(storage, plan);
+    String identity = staging.create(1);
+    var publisher = new OutputPublisher(storage, plan, 0, identity);
+    if (isPublished) {
+      publisher.publishOutput("", 0, 0);
+    }
+    storage.deleteRecursively(
+        isPublished ? StoragePath.parse(plan.getOutputUri()) : staging.getRound(0).getOutput());
+
+    assertThat(staging.verifyState(identity))
+        .isEqualTo(isPublished ? new StorageResult.CommitStarted(0) : new StorageResult.Done());
+    assertThat(publisher.publishOutput("", 0, 0))
+        .isEqualTo(
+            isPublished ? new StorageResult.PublishedAndRemoved() : new StorageResult.Tombstoned());
   }
 }

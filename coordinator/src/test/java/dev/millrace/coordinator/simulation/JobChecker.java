@@ -37,7 +37,7 @@ final class JobChecker {
     }
   }
 
-  /** A job keeps its {@code stagingUri} until an upgrade restarts it. */
+  /** A job keeps its {@code stagingUri} until it is restarted. */
   record OutputTask(String stagingUri, int number) {}
 
   /** Output tasks of which storage has destroyed a file. */
@@ -53,6 +53,7 @@ final class JobChecker {
   private final Set<AttemptId> finishedTasks = new HashSet<>();
   private final Set<AttemptId> verifiedStages = new HashSet<>();
 
+  private final Set<String> damagedStagingUris = new HashSet<>();
   private boolean hasStartedAttempt;
   private boolean decided;
   private boolean published;
@@ -68,6 +69,16 @@ final class JobChecker {
   /** Returns the terminal state that the client has seen, or null. */
   JobState getOutcome() {
     return outcome;
+  }
+
+  /** A job may fail only once it has used up its restarts. */
+  void onStageDamaged(String stagingUri) {
+    damagedStagingUris.add(stagingUri);
+    failureProvoked |= damagedStagingUris.size() > SimulatedJob.MAX_ATTEMPTS;
+  }
+
+  int getDamagedStagingCount() {
+    return damagedStagingUris.size();
   }
 
   void onWinnerDurable(OutputTask task, int epoch) {

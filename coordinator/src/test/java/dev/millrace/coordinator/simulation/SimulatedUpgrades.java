@@ -24,10 +24,17 @@ final class SimulatedUpgrades {
     return BUILD_IDS.get(upgradeCount % BUILD_IDS.size());
   }
 
-  void onRecordEmitted(LogRecord record) {
+  /** {@code damagedStagingCount} is that of the job which {@code record} restarts. */
+  void onRecordEmitted(LogRecord record, int damagedStagingCount) {
+    int recomputationCount = record.getJobRestarted().getRecomputationCount();
     Invariant.P4_COMMITTED_TASKS_ARE_NOT_RERUN.check(
-        upgradeCount > 0 || !record.hasJobRestarted(),
+        upgradeCount > 0
+            || !record.hasJobRestarted()
+            || (recomputationCount > 0 && !record.getJobRestarted().getIsRestarted()),
         () -> "a job was restarted without an upgrade");
+    Invariant.P4_COMMITTED_TASKS_ARE_NOT_RERUN.check(
+        recomputationCount <= damagedStagingCount,
+        () -> "a job was recomputed without a damaged stage");
     double rate =
         switch (record.getBodyCase()) {
           case WINNER_CHOSEN -> 0.05;

@@ -127,7 +127,9 @@ final class Simulation {
   }
 
   void onRecordEmitted(LogRecord record) {
-    upgrades.onRecordEmitted(record);
+    SimulatedJob restarted = jobsById.get(record.getJobRestarted().getRequest().getJobId());
+    upgrades.onRecordEmitted(
+        record, restarted == null ? 0 : restarted.checker.getDamagedStagingCount());
     if (record.hasJobSubmitted()) {
       submissions.put(record.getJobSubmitted().getJob(), record.getJobSubmitted());
     } else if (record.hasStageStarted()) {
@@ -183,7 +185,8 @@ final class Simulation {
           new byte[1];
       submissions.values().stream()
           .filter(job -> path.toString().startsWith(job.getPlan().getStagingUri()))
-          .forEach(job -> getJob(job.getJob()).checker.failureProvoked = true);
+          .forEach(
+              job -> getJob(job.getJob()).checker.onStageDamaged(job.getPlan().getStagingUri()));
     }
   }
 

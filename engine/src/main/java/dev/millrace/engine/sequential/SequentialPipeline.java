@@ -2,6 +2,7 @@ package dev.millrace.engine.sequential;
 
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.program.StageSettings;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.sequential.SequentialRunner.Totals;
 import dev.millrace.engine.sequential.SequentialWriter.Directories;
@@ -126,7 +127,9 @@ public final class SequentialPipeline {
     addOutcome(outcome);
 
     int taskCount = tasks.reducerCount() > 0 ? tasks.reducerCount() : splits.size();
-    var result = new StageLayout.Result(directory, taskCount);
+    var result =
+        StageLayout.Result.pinResult(
+            storage, directory, new StageSettings(stageSettings).keepsResult() ? taskCount : 0);
     resultsByStage.put(stage.name(), result);
     Source source = Source.forStage(stage.name());
     if (graph.isRead(source, 0)) {
@@ -136,6 +139,9 @@ public final class SequentialPipeline {
     if (storage.exists(rows)) {
       rowDigestsByStage.put(stage.name(), OutputListing.listOutput(storage, rows).computeDigest());
       StageLayout.moveRows(storage, rows, target.parts(), getOutputPrefix(stage.name()));
+    } else if (stage.isPublished()) {
+      storage.createDirectory(target.parts().resolve(getOutputPrefix(stage.name())));
+      storage.syncDirectory(target.parts());
     }
     if (outcome.totals().badRecords() > 0) {
       storage.publishIfAbsent(directories.badRecords(), target.badRecords().resolve(stage.name()));

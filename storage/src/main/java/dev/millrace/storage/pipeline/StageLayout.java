@@ -2,15 +2,21 @@ package dev.millrace.storage.pipeline;
 
 import dev.millrace.storage.ConcurrentCalls;
 import dev.millrace.storage.FileStatus;
+import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
+import dev.millrace.storage.LocatedStatus;
+import dev.millrace.storage.OutputListing;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * The files of a finished stage, and the settings that tell a later stage about its sources.
@@ -27,21 +33,69 @@ public final class StageLayout {
   private static final String LEFT_SPLIT_COUNT = "stage.left-split-count";
   private static final String LOOKUP_PREFIX = "stage.lookup-files.";
 
-  /** The result files of a stage. Their number exposes one that storage has lost. */
-  public record Result(StoragePath stageDirectory, int fileCount) {
-    /** Lists the files. A map-only stage without input has none. */
+  /** Part names have no fixed width, so their byte order has part-100000 before part-10001. */
+  private static final Comparator<String> PARTITION_ORDER =
+      Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+
+  /**
+   * The result files of a stage. A map-only stage without input has none.
+   *
+   * @param digest their {@link OutputListing#computeDigest} when the stage finished
+   */
+  public record Result(StoragePath stageDirectory, int fileCount, String digest) {
+    /** Pins the files of a stage that has just finished. */
+    public static Result pinResult(Storage storage, StoragePath stageDirectory, int fileCount)
+        throws StorageException {
+      var result = new Result(stageDirectory, fileCount, "");
+      return fileCount == 0
+          ? result
+          : new Result(stageDirectory, fileCount, result.listFiles(storage).computeDigest());
+    }
+
+    /**
+     * Lists the files in the order of their partitions, and fails unless they are the pinned ones.
+     */
     public InputManifest pinFiles(Storage storage) throws StorageException {
       if (fileCount == 0) {
         return new InputManifest(List.of(), List.of(), Map.of());
       }
-      StoragePath directory = stageDirectory.resolve(RECORD_DIRECTORY);
-      InputManifest manifest = InputManifest.pinInputs(storage, List.of(directory));
-      if (manifest.files().size() != fileCount) {
-        throw new StorageException(
-            "Expected %d files in %s, but found %d"
-                .formatted(fileCount, directory, manifest.files().size()));
+      OutputListing listing = listFiles(storage);
+      if (!listing.computeDigest().equals(digest)) {
+        throw createChangeError();
       }
-      return manifest;
+      Map<String, InputFile> files = new TreeMap<>(PARTITION_ORDER);
+      Map<StoragePath, List<LocatedStatus.Block>> blocks = new HashMap<>();
+      listing
+          .files()
+          .forEach(
+              (name, entry) -> {
+                FileStatus file = entry.status();
+                files.put(
+                    name,
+                    new InputFile(
+                        file.path(), file.fileId(), file.length(), file.modificationTimeNanos()));
+                blocks.put(file.path(), entry.blocks());
+              });
+      return new InputManifest(List.copyOf(files.values()), List.of(), blocks);
+    }
+
+    private OutputListing listFiles(Storage storage) throws StorageException {
+      try {
+        OutputListing listing =
+            OutputListing.listOutput(storage, stageDirectory.resolve(RECORD_DIRECTORY));
+        if (listing.files().size() != fileCount) {
+          throw createChangeError();
+        }
+        return listing;
+      } catch (PathNotFoundException _) { // A task would take it for an outage.
+        throw createChangeError();
+      }
+    }
+
+    private StorageException createChangeError() {
+      return new StorageException(
+          "One of the %d result files in %s was changed or lost after its stage had finished"
+              .formatted(fileCount, stageDirectory.resolve(RECORD_DIRECTORY)));
     }
   }
 
@@ -59,13 +113,16 @@ public final class StageLayout {
   }
 
   public static void putLookup(Map<String, String> settings, String stageName, Result result) {
-    settings.put(LOOKUP_PREFIX + stageName, result.fileCount() + " " + result.stageDirectory());
+    settings.put(
+        LOOKUP_PREFIX + stageName,
+        result.fileCount() + " " + result.digest() + " " + result.stageDirectory());
   }
 
   public static Optional<Result> findLookup(Map<String, String> settings, String stageName) {
     return Optional.ofNullable(settings.get(LOOKUP_PREFIX + stageName))
-        .map(text -> text.split(" ", 2))
-        .map(parts -> new Result(StoragePath.parse(parts[1]), Integer.parseInt(parts[0])));
+        .map(text -> text.split(" ", 3))
+        .map(
+            parts -> new Result(StoragePath.parse(parts[2]), Integer.parseInt(parts[0]), parts[1]));
   }
 
   public static StorageException createDamageError(String stageName) {
@@ -79,17 +136,20 @@ public final class StageLayout {
    */
   public static void moveRows(Storage storage, StoragePath rows, StoragePath output, String prefix)
       throws StorageException {
-    List<StoragePath> sources =
-        prefix.isEmpty()
-            ? storage.listDirectory(rows).stream().map(FileStatus::path).toList()
-            : List.of(rows);
+    List<FileStatus> sources =
+        prefix.isEmpty() ? storage.listDirectory(rows) : storage.findStatus(rows).stream().toList();
     ConcurrentCalls.runForEach(
         output,
         sources,
         source -> {
+          StoragePath target = output.resolve(prefix.isEmpty() ? source.path().getName() : prefix);
           try {
-            storage.publishIfAbsent(
-                source, output.resolve(prefix.isEmpty() ? source.getName() : prefix));
+            if (source.isDirectory()) {
+              storage.publishIfAbsent(source.path(), target);
+            } else {
+              // publishIfAbsent uses link(2), which Linux denies for another user's file.
+              storage.moveFile(source.path(), target);
+            }
           } catch (PathNotFoundException | PathExistsException _) {
             // An earlier try, or another leader, has moved it.
           }

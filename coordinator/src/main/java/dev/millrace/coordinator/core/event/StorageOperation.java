@@ -64,7 +64,7 @@ public sealed interface StorageOperation {
 
   /**
    * Verifies the winners' files and moves them into the directory of {@code round}. Ends as
-   * Assembled or FilesLost.
+   * Assembled, FilesLost or FilesMoved.
    *
    * <p>All leaders pass the same {@code parts} for one round, so a file in a round's directory is
    * never replaced or deleted, and a paused predecessor cannot disturb a later round.
@@ -106,6 +106,11 @@ public sealed interface StorageOperation {
   record PlanNextStage(
       JobKey job, JobRequest request, JobPlan plan, int round, FinishedStage finished)
       implements StorageOperation {}
+
+  /**
+   * Ends as Failed if a file of a pipeline's finished stage was changed or lost, and else as Done.
+   */
+  record VerifyStages(JobKey job, JobPlan plan) implements StorageOperation {}
 
   /** Deletes the staging directory of an ended job or an abandoned submission. Ends as Done. */
   record DeleteStaging(JobKey job, String stagingUri) implements StorageOperation {}

@@ -33,6 +33,8 @@ public sealed interface StorageResult {
     NONE,
     OUTPUT_DELETED,
     OUTPUT_CHANGED,
+    /** The log has no digest of the output, and its content cannot be compared instead. */
+    OUTPUT_UNVERIFIABLE,
     INPUT_CHANGED
   }
 
@@ -41,6 +43,12 @@ public sealed interface StorageResult {
 
   /** The part files of these tasks are missing or damaged. */
   record FilesLost(List<Integer> taskIndexes) implements StorageResult {}
+
+  /**
+   * The files were moved on by a leader with a later log: a successor, or a leader whose records a
+   * restored log lacks.
+   */
+  record FilesMoved() implements StorageResult {}
 
   /** The directory was renamed to the output, now or earlier. */
   record Published() implements StorageResult {}

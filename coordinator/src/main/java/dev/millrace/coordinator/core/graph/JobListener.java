@@ -24,4 +24,7 @@ public interface JobListener {
 
   /** The job has reached a step of its time breakdown. */
   void onMilestone(String name);
+
+  /** A task has failed permanently, perhaps because it could not read an earlier stage's result. */
+  void onUnreadableInput(String message);
 }

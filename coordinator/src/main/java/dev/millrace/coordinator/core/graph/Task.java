@@ -216,7 +216,7 @@ public final class Task {
         .setKind(stage.getKind())
         .setTaskIndex(index)
         .setEpoch(epoch)
-        .setNumber(nextAttemptNumber++)
+        .setNumber(getJob().getLedger().getFirstAttemptNumber() + nextAttemptNumber++)
         .build();
   }
 

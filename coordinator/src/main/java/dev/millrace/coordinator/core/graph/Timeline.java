@@ -89,7 +89,9 @@ public final class Timeline {
         id.getEpoch(),
         id.getNumber(),
         winner.getWorkerId(),
-        id.getNumber() == 0 ? AttemptReason.FIRST : AttemptReason.RETRY,
+        id.getNumber() % JobLedger.ATTEMPT_NUMBER_STRIDE == 0
+            ? AttemptReason.FIRST
+            : AttemptReason.RETRY,
         AttemptState.SUCCEEDED,
         winner.getStartEpochMillis(),
         winner.getEndEpochMillis(),

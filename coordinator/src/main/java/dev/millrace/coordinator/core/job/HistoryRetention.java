@@ -114,6 +114,10 @@ final class HistoryRetention {
         LogRecord.newBuilder()
             .setJobEvicted(JobEvicted.newBuilder().setJobId(jobId).setRunsAgain(runsAgain)));
     deleteTaskLogs(job.getSubmission());
+    removeLedgers(jobId);
+  }
+
+  void removeLedgers(String jobId) {
     finalActivities.remove(jobId);
     removeTimeline(jobId);
   }

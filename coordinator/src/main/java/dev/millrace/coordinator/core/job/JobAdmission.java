@@ -175,6 +175,17 @@ public final class JobAdmission {
       case REATTACH -> queries.sendStatusWhenDurable(requestId, request.getJobId());
       case RUN_AGAIN -> planJob(addCandidate(requestId, request));
       case COMPARE_WITH_STORAGE -> {
+        JobDriver driver = registry.findDriver(request.getJobId());
+        if (earlierState == EarlierState.ACTIVE && driver != null && driver.mayHaveCommitted()) {
+          // Reattaching now would report the commit of a restored job without comparing its output.
+          if (driver.getStorageOutage() != null) {
+            throw new RequestRejectedException(
+                RejectionReason.UNAVAILABLE,
+                "Storage is unavailable: " + driver.getStorageOutage());
+          }
+          clock.scheduleTimer(1, () -> routeSubmission(requestId, request));
+          return;
+        }
         Candidate candidate = addCandidate(requestId, request);
         runListing(
             candidate,

@@ -33,13 +33,16 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
     /** The driver's stage of a pipeline has finished, and {@code nextPlan} follows it. */
     void onStageFinished(JobDriver driver, JobPlan nextPlan);
 
-    /** Starts to replace the driver's ledger, which is undecided and of another build. */
-    JobRestart startRestart(JobDriver driver);
+    /** Starts to replace the driver's ledger, which is undecided, by an empty one. */
+    JobRestart startRestart(JobDriver driver, JobRestart.Cause cause);
   }
 
   static final String STARTED = "started";
   private static final String RESTART_WARNING =
       "The job was restarted after an upgrade, so that its output comes from tasks of one release.";
+
+  private static final String RECOMPUTATION_WARNING =
+      "The job was restarted, because files in its staging directory were changed or lost.";
 
   final JobLedger ledger;
   final StorageSequence storage;
@@ -54,6 +57,7 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
   private final StagingVerifier verifier;
   private boolean ended;
   private boolean isFromOtherBuild;
+  private boolean isVerifyingStages;
   private @Nullable JobRestart restart;
 
   /** The first failure that waits until storage has shown that the job has not committed. */
@@ -112,6 +116,11 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
     }
   }
 
+  /** Makes the driver ignore later results, because another one has taken over its job. */
+  void markReplaced() {
+    ended = true;
+  }
+
   boolean hasEnded() {
     return ended;
   }
@@ -136,6 +145,45 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
   public void onFailure(String cause) {
     String stageName = pipeline.findStageName();
     failJob(stageName == null ? cause : "Stage " + stageName + ": " + cause);
+  }
+
+  @Override
+  public void onUnreadableInput(String cause) {
+    if (!pipeline.hasFinishedStages() || ledger.isCommitDecided()) {
+      onFailure(cause);
+    } else if (!isVerifyingStages && !ended) {
+      isVerifyingStages = true;
+      storage.runOperation(
+          new StorageOperation.VerifyStages(ledger.getKey(), ledger.getPlan()),
+          result -> {
+            if (result instanceof StorageResult.Failed(String damage)) {
+              recomputeJob(damage);
+            } else {
+              onFailure(cause);
+            }
+          });
+    }
+  }
+
+  /** Restarts the job, at most as often as a task may be attempted. */
+  private void recomputeJob(String cause) {
+    if (ended || restart != null || ledger.isCommitDecided()) {
+      return;
+    }
+    if (verifier.mayHaveCommitted()) {
+      clock.scheduleTimer(1, () -> recomputeJob(cause));
+    } else if (ledger.getSubmission().getRecomputationCount()
+        >= ledger.getRequest().getMaxAttempts()) {
+      onFailure(cause);
+    } else {
+      outbox.logWarning("Job " + ledger.getId() + ": " + cause);
+      restart = endListener.startRestart(this, JobRestart.Cause.CHANGED_STAGING);
+    }
+  }
+
+  /** Returns whether storage has yet to show that this recovered job has not committed. */
+  boolean mayHaveCommitted() {
+    return verifier.mayHaveCommitted();
   }
 
   /**
@@ -224,7 +272,7 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
     if (deferredFailure != null) {
       failJob(deferredFailure);
     } else if (isFromOtherBuild && result instanceof StorageResult.Done) {
-      restart = endListener.startRestart(this);
+      restart = endListener.startRestart(this, JobRestart.Cause.UPGRADE);
     } else {
       onVerified(result);
       finishStage();
@@ -233,13 +281,16 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
 
   private void onVerified(StorageResult result) {
     if (result instanceof StorageResult.Failed(String message)) {
-      onFailure(message);
+      onUnreadableInput(message);
     }
   }
 
   @Override
   public void onTasksComplete() {
-    if (deferredFailure != null || ledger.isCommitDecided()) {
+    if (deferredFailure != null
+        || isVerifyingStages
+        || restart != null
+        || ledger.isCommitDecided()) {
       return;
     }
     onMilestone("tasksFinished");
@@ -267,6 +318,9 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
     if (ledger.getSubmission().getIsRestarted()) {
       totals.addWarnings(RESTART_WARNING);
     }
+    if (ledger.getSubmission().getRecomputationCount() > 0) {
+      totals.addWarnings(RECOMPUTATION_WARNING);
+    }
     return pipeline.addTotals(totals.build());
   }
 
@@ -286,7 +340,7 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
   }
 
   private void onAssembled(StorageResult result) {
-    if (deferredFailure != null) {
+    if (deferredFailure != null || ended) {
       return;
     }
     if (result instanceof StorageResult.Assembled && pipeline.findStageName() != null) {
@@ -303,8 +357,12 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
               + taskIndexes.size()
               + " output file(s); their tasks run again");
       scheduler.rerunOutputTasks(ledger.getKey(), taskIndexes);
+    } else if (result instanceof StorageResult.FilesMoved) {
+      // Unless this leader is deposed, its log was restored from a copy.
+      outbox.runWhenLeadershipConfirmed(
+          () -> recomputeJob("A commit that the log does not record has moved the job's files"));
     } else {
-      onFailure("Cannot assemble the output: " + commit.describeFailure(result));
+      onUnreadableInput("Cannot assemble the output: " + commit.describeFailure(result));
     }
   }
 
@@ -329,7 +387,7 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
 
   /** Waits until storage has shown that the pipeline has not committed already. */
   private void finishStage() {
-    if (plannedStage != null && !ended && !verifier.mayHaveCommitted()) {
+    if (plannedStage != null && !ended && !isVerifyingStages && !verifier.mayHaveCommitted()) {
       ended = true;
       endListener.onStageFinished(this, plannedStage);
     }

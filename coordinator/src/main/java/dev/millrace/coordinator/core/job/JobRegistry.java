@@ -252,23 +252,27 @@ public final class JobRegistry implements JobDriver.EndListener {
   }
 
   @Override
-  public JobRestart startRestart(JobDriver driver) {
-    var restart = new JobRestart(driver, this, clock);
+  public JobRestart startRestart(JobDriver driver, JobRestart.Cause cause) {
+    var restart = new JobRestart(driver, this, clock, cause);
     restart.planRestart();
     return restart;
   }
 
   /** Replaces the ledger of {@code driver} by an empty one, whose staging directory exists. */
-  void finishRestart(JobDriver driver, JobKey key, JobPlan plan) {
+  void finishRestart(JobDriver driver, JobKey key, JobPlan plan, JobRestart.Cause cause) {
     JobLedger previous = driver.ledger;
-    outbox.appendRecord(
-        LogRecord.newBuilder()
-            .setJobRestarted(
-                buildNextSubmission(previous, key, plan)
-                    .setBuildId(config.buildId())
-                    .setIsRestarted(true)));
-    outbox.logWarning(
-        "Job " + previous.getId() + " is restarted, because another release started it");
+    JobSubmitted.Builder submission =
+        buildNextSubmission(previous, key, plan).setBuildId(config.buildId());
+    if (cause == JobRestart.Cause.UPGRADE) {
+      submission.setIsRestarted(true);
+    } else {
+      submission.setRecomputationCount(submission.getRecomputationCount() + 1);
+    }
+    outbox.appendRecord(LogRecord.newBuilder().setJobRestarted(submission));
+    driver.markReplaced();
+    scheduler.removeJob(previous.getKey());
+    history.removeLedgers(previous.getId());
+    outbox.logWarning("Job " + previous.getId() + " is restarted after " + cause.description);
     staging.sweepStaging(previous.getKey(), previous.getRequest().getUser(), previous.getPlan());
     history.deleteTaskLogs(previous.getSubmission());
     JobDriver next = createDriver(requireNonNull(state.findActiveJob(key)));

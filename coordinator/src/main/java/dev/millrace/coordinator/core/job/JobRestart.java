@@ -10,24 +10,38 @@ import dev.millrace.protocol.message.JobRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restarts an undecided job whose tasks another build has run. The job gets a new key and a new
- * staging directory, so no earlier result on a worker or in storage belongs to it. Until one log
- * record switches to them, the job is unchanged and the new directory is unowned.
+ * Restarts an undecided job whose results cannot be used. The job gets a new key and a new staging
+ * directory, so no earlier result on a worker or in storage belongs to it. Until one log record
+ * switches to them, the job is unchanged and the new directory is unowned.
  */
 final class JobRestart {
+  /** Why the results are discarded. */
+  enum Cause {
+    UPGRADE("an upgrade"),
+    CHANGED_STAGING("a change of its staging directory");
+
+    final String description;
+
+    Cause(String description) {
+      this.description = description;
+    }
+  }
+
   private static final long MIN_RETRY_DELAY_MILLIS = 500;
   private static final long MAX_RETRY_DELAY_MILLIS = 30_000;
 
   private final JobDriver driver;
   private final JobRegistry registry;
   private final LogicalClock clock;
+  private final Cause cause;
   private long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
   private @Nullable String outage;
 
-  JobRestart(JobDriver driver, JobRegistry registry, LogicalClock clock) {
+  JobRestart(JobDriver driver, JobRegistry registry, LogicalClock clock, Cause cause) {
     this.driver = driver;
     this.registry = registry;
     this.clock = clock;
+    this.cause = cause;
   }
 
   /** Returns the storage error for which the restart is being repeated. */
@@ -59,7 +73,7 @@ final class JobRestart {
         result -> {
           if (result instanceof StorageResult.Assembled(String identity, _) && !driver.hasEnded()) {
             registry.finishRestart(
-                driver, newKey, plan.toBuilder().setOutputIdentity(identity).build());
+                driver, newKey, plan.toBuilder().setOutputIdentity(identity).build(), cause);
           } else {
             registry.staging.sweepStaging(newKey, request.getUser(), plan);
             onStepFailed(result);
@@ -69,7 +83,8 @@ final class JobRestart {
 
   private void onStepFailed(StorageResult result) {
     if (result instanceof StorageResult.Failed(String message)) {
-      driver.endJob("Cannot restart the job after an upgrade; submit it again. " + message);
+      driver.endJob(
+          "Cannot restart the job after " + cause.description + "; submit it again. " + message);
     } else if (result instanceof StorageResult.Unavailable(String message) && !driver.hasEnded()) {
       outage = message;
       clock.scheduleTimer(retryDelayMillis, this::planRestart);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.PartitionSkew;
+import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.core.view.StageState;
 import dev.millrace.coordinator.core.view.StageView;
@@ -249,12 +250,21 @@ record PipelineProgress(JobSubmitted submission) {
     while (views.size() < getPlan().getStageNamesCount()) {
       views.add(
           new StageView(
-              getPlan().getStageNames(views.size()), StageState.PENDING, 0, 0, 0, null, 0));
+              getPlan().getStageNames(views.size()),
+              job.state() == JobState.COMMITTED ? StageState.FINISHED : StageState.PENDING,
+              0,
+              0,
+              0,
+              null,
+              0));
     }
     return views;
   }
 
   private StageState getCurrentState(JobSummary job, JobTotals totals) {
+    if (job.state() == JobState.COMMITTED) { // A restored log lacks the end of the stage.
+      return StageState.FINISHED;
+    }
     if (job.state().isTerminal()) {
       return job.cancelled() ? StageState.CANCELLED : StageState.FAILED;
     }

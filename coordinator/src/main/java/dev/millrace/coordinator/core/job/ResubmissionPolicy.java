@@ -88,6 +88,10 @@ final class ResubmissionPolicy {
               "has committed, but "
                   + earlier.getOutputUri()
                   + " has been changed or replaced since; pass --overwrite to replace it";
+          case OUTPUT_UNVERIFIABLE ->
+              "has committed, but a restored log, or that of an earlier release, cannot show that "
+                  + earlier.getOutputUri()
+                  + " is still whole; pass --overwrite to replace it";
           default ->
               "has committed, but "
                   + earlier.getOutputUri()

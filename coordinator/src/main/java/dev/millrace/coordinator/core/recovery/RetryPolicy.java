@@ -131,7 +131,7 @@ public final class RetryPolicy {
         countAmbiguousFailure(attempt, message);
       }
       case STORAGE_REFUSED -> onStorageRefusal(attempt, message);
-      case INVALID_JOB -> job.getListener().onFailure(message);
+      case INVALID_JOB -> job.getListener().onUnreadableInput(message);
       case INPUT_CHANGED -> onInputChanged(attempt, message);
       case PATH_NOT_SHARED -> {
         excludeWorker(attempt, message);
@@ -246,7 +246,7 @@ public final class RetryPolicy {
     if (hasTriedAllWorkers
         || (refusedWorkers.size() >= MIN_REFUSING_WORKERS
             && refusedWorkerIds.size() > Cluster.MAX_AVOIDED_FRACTION * cluster.getWorkerCount())) {
-      attempt.getJob().getListener().onFailure(message);
+      attempt.getJob().getListener().onUnreadableInput(message);
     }
   }
 
@@ -268,7 +268,7 @@ public final class RetryPolicy {
       excludeWorker(attempt, message);
       job.getListener().onInputMismatch(attempt.getTask().getIndex());
     } else {
-      job.getListener().onFailure(message);
+      job.getListener().onUnreadableInput(message);
     }
   }
 

@@ -35,7 +35,7 @@ public final class DurableState {
   /** The only way in which this state changes, both on a leader and in replay. */
   public void applyRecord(LogRecord record) {
     switch (record.getBodyCase()) {
-      case LEADER_ELECTED -> leader = record.getLeaderElected();
+      case LEADER_ELECTED -> setLeader(record.getLeaderElected());
       case JOB_SUBMITTED -> addJob(new JobLedger(record.getJobSubmitted()));
       case STAGE_STARTED -> replaceLedger(new JobLedger(record.getStageStarted()));
       case JOB_RESTARTED -> restartJob(new JobLedger(record.getJobRestarted()));
@@ -87,6 +87,13 @@ public final class DurableState {
     }
   }
 
+  private void setLeader(LeaderElected elected) {
+    if (elected.getEpoch() != leader.getEpoch()) {
+      jobsByKey.values().forEach(job -> job.setFirstAttemptNumber(elected.getFirstAttemptNumber()));
+    }
+    leader = elected;
+  }
+
   private void addJob(JobLedger job) {
     requests.addSubmission(job.getSubmission());
     unownedStaging.remove(job.getKey());
@@ -98,6 +105,7 @@ public final class DurableState {
   private void replaceLedger(JobLedger next) {
     JobLedger previous = requireNonNull(jobsById.put(next.getId(), next));
     next.setPriority(previous.getPriority());
+    next.setFirstAttemptNumber(previous.getFirstAttemptNumber());
     jobsByKey.remove(previous.getKey());
     jobsByKey.put(next.getKey(), next);
   }

@@ -27,6 +27,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ public final class JobLedger {
   public record Part(PartitionSummary summary, int commitRound) {}
 
   public static final String UNREAD_PARAMETER_PREFIX = "No task read --param ";
+
+  /** The number of a task's first attempt in an epoch is a multiple of this. */
+  public static final int ATTEMPT_NUMBER_STRIDE = 1_000;
 
   private static final int MAX_COUNTERS = 10_000;
   private static final int MAX_OUTPUT_FILES = 1_000_000;
@@ -54,6 +58,7 @@ public final class JobLedger {
   private long largestReduceBytes;
   private int priority;
   private int commitRound;
+  private int firstAttemptNumber;
   private @Nullable CommitDecided decision;
   private JobTimes times = JobTimes.getDefaultInstance();
 
@@ -203,6 +208,22 @@ public final class JobLedger {
   /** Returns the shuffled bytes for each input byte of the finished maps. */
   public double getShuffleRatio() {
     return (double) totals.getShuffleBytes() / (double) Math.max(1, totals.getInputBytes());
+  }
+
+  /**
+   * Draws the first attempt number of the jobs that a leader recovers. After a restore, it repeats
+   * the epoch of a leader whose attempts of those jobs have left files in storage and on workers.
+   */
+  public static int drawFirstAttemptNumber(RandomGenerator random) {
+    return ATTEMPT_NUMBER_STRIDE * random.nextInt(1, 1_000_000);
+  }
+
+  public int getFirstAttemptNumber() {
+    return firstAttemptNumber;
+  }
+
+  void setFirstAttemptNumber(int firstAttemptNumber) {
+    this.firstAttemptNumber = firstAttemptNumber;
   }
 
   public int getCommitRound() {

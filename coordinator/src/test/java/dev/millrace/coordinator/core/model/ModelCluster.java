@@ -174,6 +174,17 @@ public final class ModelCluster {
     restartCoordinator();
   }
 
+  public List<LogRecord> copyLog() {
+    return List.copyOf(durableRecords);
+  }
+
+  /** Replaces the log by an older copy, and restarts the coordinator. */
+  public void restoreLog(List<LogRecord> copy) {
+    durableRecords.clear();
+    durableRecords.addAll(copy);
+    restartCoordinator();
+  }
+
   /** Replaces the log by a snapshot, and returns its record count. */
   public int compactLog() {
     confirmRecords();

@@ -1,0 +1,146 @@
+package dev.millrace.coordinator.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.coordinator.core.event.StorageOperation;
+import dev.millrace.coordinator.core.event.StorageResult;
+import dev.millrace.coordinator.core.event.StorageResult.Difference;
+import dev.millrace.protocol.log.JobEnded;
+import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.protocol.log.JobSubmitted;
+import dev.millrace.protocol.log.LogPosition;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.storage.ListingScope;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.file.FileStorage;
+import dev.millrace.storage.pipeline.PipelineGraph;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A pipeline reads all days, and one of them through the link {@code current}. */
+class NamedInputTest {
+  private final Storage storage = new FileStorage();
+  @TempDir private Path directory;
+
+  @BeforeEach
+  void createInput() throws IOException {
+    writeDay(1);
+    writeDay(2);
+    pointLink(2);
+  }
+
+  @Test
+  void aRepeatedSubmissionSeesARedirectedLink() throws IOException {
+    JobRequest request = createRequest("current");
+    JobEnded job =
+        JobEnded.newBuilder()
+            .setSubmission(
+                JobSubmitted.newBuilder()
+                    .setRequest(request)
+                    .setPlan(planSecondStage(request, true)))
+            .build();
+    var comparator = new JobComparator(storage, job, new ListingScope());
+    assertThat(comparator.findDifference()).isEqualTo(Difference.NONE);
+
+    pointLink(1);
+    assertThat(comparator.findDifference()).isEqualTo(Difference.INPUT_CHANGED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "3, true", "1, false", "3, false"})
+  void aRestartRefusesARedirectedLink(int day, boolean hasDigests) throws IOException {
+    JobRequest request = createRequest("current");
+    JobPlan plan = planSecondStage(request, hasDigests);
+    writeDay(3);
+    pointLink(day);
+    assertThatThrownBy(() -> planRestart(request, plan)).hasMessageContaining("A named input");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"current, true", "logs/day-2, true", "logs/day-2, false"})
+  void aRestartIgnoresANewDay(String dayInput, boolean hasDigests) throws IOException {
+    JobRequest request = createRequest(dayInput);
+    JobPlan plan = planSecondStage(request, hasDigests);
+    writeDay(3);
+    JobPlan restarted = planRestart(request, plan);
+    assertThat(restarted.getSplitsList()).isEqualTo(plan.getSplitsList());
+    assertThat(restarted.getPipeline().getSourcesMap())
+        .isEqualTo(plan.getPipeline().getSourcesMap());
+  }
+
+  private JobPlan planRestart(JobRequest request, JobPlan plan) throws IOException {
+    JobKey key = JobKey.getDefaultInstance();
+    return new RestartPlanner(
+            storage, new StorageOperation.PlanRestart(key, request, plan, key), new ListingScope())
+        .planRestart();
+  }
+
+  /** Plans the job, and marks its first stage as finished. Version 4 of the log has no digests. */
+  private JobPlan planSecondStage(JobRequest request, boolean hasDigests) throws IOException {
+    StoragePath state = StoragePath.of(directory.resolve("state"));
+    StorageResult result =
+        new SubmissionChecker(
+                storage,
+                storage,
+                state,
+                new ArtifactStore(storage, state, LogPosition.getDefaultInstance()))
+            .planJob(
+                new StorageOperation.PlanJob(JobKey.getDefaultInstance(), request),
+                new ListingScope());
+    JobPlan.Builder plan = ((StorageResult.Planned) result).plan().toBuilder();
+    plan.getPipelineBuilder().addFinishedStagesBuilder().getTotalsBuilder().setPlannedInputBytes(2);
+    if (!hasDigests) {
+      plan.getPipelineBuilder().clearInputDigests();
+    }
+    return plan.build();
+  }
+
+  private JobRequest createRequest(String dayInput) {
+    Map<String, String> settings =
+        new PipelineGraph(
+                Stream.of("day", "all")
+                    .map(
+                        name ->
+                            new PipelineGraph.Stage(
+                                name,
+                                List.of(new PipelineGraph.Source(false, name)),
+                                List.of(),
+                                1,
+                                true,
+                                Map.of()))
+                    .toList())
+            .toSettings();
+    PipelineGraph.bindInput(settings, "all", List.of(0));
+    PipelineGraph.bindInput(settings, "day", List.of(1));
+    JobRequest.Builder request =
+        JobRequest.newBuilder()
+            .addInputUris(directory.resolve("logs").toString())
+            .addInputUris(directory.resolve(dayInput).toString())
+            .setOutputUri(directory.resolve("output").toString());
+    request.getProgramBuilder().putAllSettings(settings);
+    return request.build();
+  }
+
+  private void writeDay(int day) throws IOException {
+    Files.writeString(
+        Files.createDirectories(directory.resolve("logs/day-" + day)).resolve("events"),
+        day + "\n");
+  }
+
+  private void pointLink(int day) throws IOException {
+    Files.deleteIfExists(directory.resolve("current"));
+    Files.createSymbolicLink(directory.resolve("current"), directory.resolve("logs/day-" + day));
+  }
+}

@@ -1,0 +1,96 @@
+package dev.millrace.coordinator.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.coordinator.core.event.StorageResult.Difference;
+import dev.millrace.protocol.log.JobEnded;
+import dev.millrace.storage.OutputListing;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.file.FileStorage;
+import dev.millrace.testsupport.ExpectedFailure;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OutputComparatorTest {
+  private static final String CONTENT = "123456789";
+
+  /** The standard check value of CRC-32C. */
+  private static final int CONTENT_CRC32C = 0xe3069283;
+
+  private final Storage storage = new FileStorage();
+  private final JobEnded.Builder job = JobEnded.newBuilder();
+  @TempDir private Path output;
+
+  @BeforeEach
+  void commitTwoParts() throws IOException {
+    for (int index = 0; index < 2; index++) {
+      Files.writeString(output.resolve("part-0000" + index), CONTENT);
+      job.addPartitionsBuilder()
+          .setIndex(index)
+          .addOutputsBuilder()
+          .setLength(9)
+          .setCrc32C(CONTENT_CRC32C);
+    }
+    job.getTotalsBuilder().setReducerCount(2).setFinishedReducerCount(2).setOutputBytes(18);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void detectsAnEditThatKeepsTheMetadata(boolean hasDigest) throws IOException {
+    if (hasDigest) {
+      pinDigest();
+    }
+    assertThat(findDifference()).isEqualTo(Difference.NONE);
+    editFirstByte();
+    assertThat(findDifference()).isEqualTo(Difference.OUTPUT_CHANGED);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "edited-output-reattaches", message = "but was: NONE")
+  void detectsAnEditThatKeepsTheMetadataOfALargeOutput() throws IOException {
+    try (var file = new RandomAccessFile(output.resolve("part-00001").toFile(), "rw")) {
+      file.setLength(OutputComparator.MAX_READ_BYTES);
+    }
+    job.getTotalsBuilder().setOutputBytes(9 + OutputComparator.MAX_READ_BYTES);
+    job.removePartitions(1);
+    pinDigest();
+    editFirstByte();
+    assertThat(findDifference()).isEqualTo(Difference.OUTPUT_CHANGED);
+  }
+
+  @Test
+  void detectsARenamedPartWithoutADigest() throws IOException {
+    Files.move(output.resolve("part-00001"), output.resolve("part-00002"));
+    assertThat(findDifference()).isEqualTo(Difference.OUTPUT_CHANGED);
+  }
+
+  @Test
+  void doesNotAcceptAnOutputWhoseTasksARestoredLogLacks() throws IOException {
+    job.removePartitions(1).getTotalsBuilder().setFinishedReducerCount(1).setOutputBytes(9);
+    Files.delete(output.resolve("part-00001"));
+    assertThat(findDifference()).isEqualTo(Difference.OUTPUT_UNVERIFIABLE);
+  }
+
+  private void pinDigest() throws IOException {
+    job.setOutputDigest(OutputListing.listOutput(storage, StoragePath.of(output)).computeDigest());
+  }
+
+  private void editFirstByte() throws IOException {
+    Path part = output.resolve("part-00000");
+    FileTime time = Files.getLastModifiedTime(part);
+    Files.setLastModifiedTime(Files.writeString(part, "0" + CONTENT.substring(1)), time);
+  }
+
+  private Difference findDifference() throws IOException {
+    return new OutputComparator(storage, job.build(), StoragePath.of(output)).findDifference();
+  }
+}

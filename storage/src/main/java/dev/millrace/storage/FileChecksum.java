@@ -1,0 +1,21 @@
+package dev.millrace.storage;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+
+/** The length and the CRC32C of a file's content, as a job's report lists them. */
+public record FileChecksum(long length, int crc32c) {
+  /** Reads the whole file. */
+  public static FileChecksum computeChecksum(Storage storage, StoragePath file)
+      throws StorageException {
+    var checksum = new CRC32C();
+    try (var input = new CheckedInputStream(storage.openFile(file, 0), checksum)) {
+      return new FileChecksum(
+          input.transferTo(OutputStream.nullOutputStream()), (int) checksum.getValue());
+    } catch (IOException e) {
+      throw StorageException.wrap(file, e);
+    }
+  }
+}
