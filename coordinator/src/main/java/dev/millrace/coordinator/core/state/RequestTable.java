@@ -1,14 +1,12 @@
 package dev.millrace.coordinator.core.state;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
+import dev.millrace.protocol.LogRecords;
 import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.RecordedRequest;
 import dev.millrace.protocol.log.RequestsRecorded;
 import dev.millrace.protocol.message.JobRequest;
-import dev.millrace.protocol.security.Digests;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +19,6 @@ public final class RequestTable {
   /** The limit is per user, so that one user's requests cannot evict another's. */
   static final int MAX_REQUESTS_PER_USER = 20_000;
 
-  private static final int DIGEST_BYTES = 16;
-
   /**
    * Identifies a request and its repetitions.
    *
@@ -34,10 +30,8 @@ public final class RequestTable {
       return new Key(request.getUser(), "submit", request.getJobId(), request.getRequestId());
     }
 
-    /** The digest is stored in the log, so its definition must not change. */
     public ByteString getDigest() {
-      byte[] text = String.join("\0", operation, target, idempotencyKey).getBytes(UTF_8);
-      return ByteString.copyFrom(Digests.createSha256().digest(text), 0, DIGEST_BYTES);
+      return LogRecords.computeRequestDigest(String.join("\0", operation, target, idempotencyKey));
     }
   }
 
