@@ -6,6 +6,7 @@ import dev.millrace.cli.submit.JobDefinition;
 import dev.millrace.cli.submit.LocalArtifact;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
+import dev.millrace.coordinator.http.api.JobSubmission;
 import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.OutputCalls;
 import dev.millrace.engine.bytecode.OwnClasses;
@@ -27,10 +28,13 @@ import java.lang.constant.ClassDesc;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -45,6 +49,9 @@ final class OutputLayout {
   private final List<String> pathPartitions = new ArrayList<>();
 
   private final String tableName;
+
+  /** The names that the published rows may have, once checkRows has run; empty if unknown. */
+  private final Set<String> columnNames = new HashSet<>();
 
   private OutputLayout(JobDefinition job) {
     this.job = job;
@@ -71,6 +78,9 @@ final class OutputLayout {
       var layout = new OutputLayout(job);
       JobDefinition prepared = layout.addBackfill();
       layout.checkRows(PipelineGraph.fromSettings(prepared.program().settings()));
+      if (!Backfill.getPartition(prepared.program().settings()).isEmpty()) {
+        layout.checkTableFormat();
+      }
       return prepared;
     } catch (IllegalArgumentException e) {
       throw new CommandException(ExitCode.USAGE, e.getMessage(), e);
@@ -201,7 +211,22 @@ final class OutputLayout {
     }
   }
 
+  private void checkTableFormat() {
+    if (job.outputUri() != null && job.overwrite() != JobSubmission.Overwrite.ALL) {
+      boolean isJava =
+          settings.getJobClassName().isPresent()
+              || PipelineGraph.fromSettings(settings.values()).isPresent();
+      Predicate<String> isColumnName =
+          name -> columnNames.contains(name) || name.matches("column_\\d+");
+      new BackfillFormatCheck(
+              OutputOptions.fromSettings(settings),
+              isJava && columnNames.isEmpty() ? null : isColumnName)
+          .checkTable(StoragePath.parse(job.outputUri()));
+    }
+  }
+
   private void checkPartitionColumns(List<List<String>> possibleColumns) {
+    possibleColumns.forEach(columnNames::addAll);
     for (String name : partitionColumns) {
       if (!possibleColumns.isEmpty()
           && possibleColumns.stream().noneMatch(columns -> hasColumn(columns, name))) {

@@ -26,7 +26,9 @@ public final class RunCommand implements Callable<Integer> {
     }
     try (var workDirectory = TemporaryDirectory.create()) {
       return sequential.runOrSubmitJob(
-          () -> OutputLayout.prepareJob(program.defineJob(data, workDirectory.getPath())),
+          () ->
+              OutputLayout.prepareJob(
+                  submission.applyPathRules(program.defineJob(data, workDirectory.getPath()))),
           submission);
     }
   }

@@ -22,7 +22,7 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link ColumnCheck} of a job in the client. */
-record InputPreflight(JobDefinition job, boolean readsRemoteFiles) {
+record InputPreflight(JobDefinition job) {
   /**
    * Reports a mismatch as a failed job, also as JSON if {@code printsJson}. Files that are
    * unchecked after {@code timeoutMillis} are left to their tasks.
@@ -59,11 +59,8 @@ record InputPreflight(JobDefinition job, boolean readsRemoteFiles) {
         PipelineGraph.fromSettings(job.program().settings()).isPresent()
             ? PipelineGraph.selectInputUris(job.program().settings(), inputName, job.inputUris())
             : job.inputUris();
-    List<StoragePath> paths =
-        uris.stream()
-            .map(StoragePath::parse)
-            .filter(path -> readsRemoteFiles || path.isLocal())
-            .toList();
+    List<StoragePath> paths = uris.stream().map(StoragePath::parse).toList();
+
     try {
       return paths.isEmpty() ? List.of() : InputManifest.pinInputs(storage, paths, true).files();
     } catch (StorageException | IllegalArgumentException _) {

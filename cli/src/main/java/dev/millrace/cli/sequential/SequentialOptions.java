@@ -19,7 +19,8 @@ import picocli.CommandLine.Spec;
 
 /** The options that run a job, or a sample of its maps, in this process. */
 public final class SequentialOptions {
-  private static final long TOP_PRIORITY_CHECK_MILLIS = 500;
+  /** Storage that does not answer the client must not keep a job from its cluster. */
+  private static final long COLUMN_CHECK_TIMEOUT_MILLIS = 30_000;
 
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command = CommandSpec.create();
@@ -59,13 +60,10 @@ public final class SequentialOptions {
         () -> {
           JobDefinition job = submission.applyPathRules(baseDefiner.call());
           if (commitsOutput()) {
-            // A cluster would idle while one client opened each file of a large job on HDFS.
-            new InputPreflight(job, sequential)
+
+            new InputPreflight(job)
                 .checkColumns(
-                    submission.isJson(),
-                    !sequential && submission.hasTopPriority()
-                        ? TOP_PRIORITY_CHECK_MILLIS
-                        : Long.MAX_VALUE);
+                    submission.isJson(), sequential ? Long.MAX_VALUE : COLUMN_CHECK_TIMEOUT_MILLIS);
           }
           return totalOrder ? KeySampler.addKeyRanges(job) : job;
         };

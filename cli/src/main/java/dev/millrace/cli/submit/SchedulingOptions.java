@@ -149,8 +149,4 @@ public final class SchedulingOptions {
   private String getName(JobDefinition job) {
     return requireNonNullElse(name, job.program().name());
   }
-
-  boolean hasTopPriority() {
-    return priority != null && priority == ApiLimits.MAX_PRIORITY;
-  }
 }

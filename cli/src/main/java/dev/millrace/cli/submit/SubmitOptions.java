@@ -61,10 +61,6 @@ public final class SubmitOptions {
     }
   }
 
-  public boolean hasTopPriority() {
-    return scheduling.hasTopPriority();
-  }
-
   public boolean isJson() {
     return json.isEnabled();
   }

@@ -117,6 +117,29 @@ class OutputColumnsTest extends LocalRunFixture {
     assertThat(String.join("", computeParts(job, "--output-format=json")).equals(row)).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "--output-format=parquet, --output-format=tsv, --output-format parquet",
+    "--output-header, --output-format=tsv, pass --output-header",
+    "--output-format=tsv, --output-header, omit --output-header"
+  })
+  void backfillNeedsTheFormatOfItsTable(String tableOption, String otherOption, String advice)
+      throws IOException {
+    Path job = writeCopyJob("String dt, long cost");
+    writeInput("a.csv", "dt,cost\n06,5");
+    assertThat(runJob(job, "--partition-by=dt", tableOption).exitCode()).isZero();
+    Path table = output;
+    for (String day : List.of("06", "07")) {
+      writeInput("a.csv", "dt,cost\n" + day + ",6");
+      output = table.resolve("dt=" + day);
+      assertThat(captureError(2, job, "--partition-by=dt", "--overwrite", otherOption))
+          .contains(advice);
+      assertThat(runJob(job, "--partition-by=dt", "--overwrite", tableOption).exitCode()).isZero();
+    }
+    assertThat(runJob(job, "--partition-by=dt", "--overwrite=all", otherOption).exitCode())
+        .isZero();
+  }
+
   private void replaceInputByOutput(Object... arguments) throws IOException {
     Outcome outcome = runJob(arguments);
     assertThat(outcome.exitCode()).as(outcome.stderr()).isZero();

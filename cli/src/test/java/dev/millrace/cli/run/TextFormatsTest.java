@@ -202,6 +202,20 @@ class TextFormatsTest extends LocalRunFixture {
   }
 
   @Test
+  void everyLineOfASkippedRecordStartsInTheFourthField() throws IOException {
+    writeInput("a.tsv", "site_name\tcost\n\"two\nlines\"\tn/a\né\t5\n");
+    computeParts(writeTypedJob(), "--max-bad-records=1");
+    String name =
+        listNames(directory).stream()
+            .filter(entry -> entry.startsWith("_bad-records"))
+            .findFirst()
+            .orElseThrow();
+    assertThat(Files.readAllLines(directory.resolve(name).resolve("skipped-00000")))
+        .map(line -> line.replaceFirst("([^\t]*\t){1,3}", ""))
+        .containsExactly("\"two", "lines\"\tn/a");
+  }
+
+  @Test
   void titleIsNotGuessedForAJobThatReadsNoName() throws IOException {
     writeInput("a.csv", "Export\nalice,click\nbob,click\n");
     Path python = writeFile("lines.py", "def map(line):\n    yield line, 1\n");

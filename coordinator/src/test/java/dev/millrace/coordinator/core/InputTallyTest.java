@@ -40,6 +40,28 @@ class InputTallyTest {
         .doesNotContain("AssembleOutput", "PublishOutput");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "version"})
+  void columnFailsTheJobOnlyIfItHasBothSpellingsOfNumbers(String cellColumn) {
+    var job = new ModelJob("job", 2, 1);
+    job.outcomeEditor =
+        (_, ended) -> {
+          if (ended.getAttempt().getKind() == TaskKind.MAP
+              && ended.getAttempt().getTaskIndex() == 0) {
+            ended.getResultBuilder().getMapBuilder().addNormalizedNumberColumns("id");
+          } else if (ended.getAttempt().getKind() == TaskKind.MAP) {
+            ended.getResultBuilder().getMapBuilder().addTrailingZeroColumns(cellColumn);
+          }
+        };
+    cluster.submitJob(job);
+    String failure = cluster.awaitEnd(job).summary().failure();
+    if (cellColumn.equals("id")) {
+      assertThat(failure).contains("column id", "two keys");
+    } else {
+      assertThat(failure).isNull();
+    }
+  }
+
   private JobStatus runAcrossRestart(int reducerCount, boolean firstMapFindsColumn) {
     var job = new ModelJob("job", MAP_COUNT, reducerCount);
     job.outcomeEditor =

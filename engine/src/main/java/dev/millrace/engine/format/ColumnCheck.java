@@ -14,10 +14,15 @@ import dev.millrace.storage.pipeline.PipelineGraph;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ForkJoinPool;
 import org.apache.commons.io.function.IOFunction;
 
 /** Compares a typed job's columns with every file's header or footer, before the job starts. */
 public final class ColumnCheck {
+  /** Each mostly waits for a disk. */
+  private static final int THREAD_COUNT = 64;
+
   private final Storage storage;
   private final IOFunction<String, List<InputFile>> inputLister;
 
@@ -58,12 +63,24 @@ public final class ColumnCheck {
     if (projection.fields().isEmpty()) {
       return;
     }
-    Thread caller = Thread.currentThread();
-    Optional<SchemaException> mismatch =
-        inputLister.apply(inputName).parallelStream()
-            .filter(_ -> !caller.isInterrupted())
-            .flatMap(file -> findMismatch(file, settings, projection).stream())
-            .findFirst();
+
+    List<InputFile> files = inputLister.apply(inputName);
+    Optional<SchemaException> mismatch;
+    try (var pool = new ForkJoinPool(THREAD_COUNT)) {
+      mismatch =
+          pool.submit(
+                  () ->
+                      files.parallelStream()
+                          .filter(_ -> !pool.isShutdown())
+                          .flatMap(file -> findMismatch(file, settings, projection).stream())
+                          .findFirst())
+              .get();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return;
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+    }
     if (mismatch.isPresent()) {
       throw StorageFailures.toTaskFailure(mismatch.get());
     }

@@ -49,6 +49,11 @@ final class ColumnEvidence {
         tally.addColumn(
             prefix + field.name() + nameSuffix, column.getPresence() == Presence.PRESENT);
       }
+      switch (column.getObservedNumberText()) {
+        case NORMALIZED -> tally.addNormalizedNumberColumn(prefix + field.name() + nameSuffix);
+        case TRAILING_ZERO -> tally.addTrailingZeroColumn(prefix + field.name() + nameSuffix);
+        case NONE -> {}
+      }
       addDescendants(prefix + field.name() + ".", field, column);
     }
   }

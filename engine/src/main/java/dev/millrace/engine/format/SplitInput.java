@@ -8,12 +8,14 @@ import dev.millrace.engine.input.RangeSequence;
 import dev.millrace.engine.input.RangeSource;
 import dev.millrace.engine.pipeline.ResultReader;
 import dev.millrace.engine.program.InputChunk;
+import dev.millrace.engine.program.InputOption;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.InputTally;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.ResultBlock;
 import dev.millrace.engine.program.Syntax;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.program.TextLayout.DecimalSeparator;
 import dev.millrace.engine.streaming.StreamingSettings;
 import dev.millrace.engine.table.Projection;
 import dev.millrace.engine.table.RowBatch;
@@ -23,6 +25,7 @@ import dev.millrace.storage.Storage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,7 @@ public final class SplitInput implements InputSource, AutoCloseable {
   private final Storage storage;
   private final InputSplit split;
   private final JobSettings settings;
+  private final boolean hasDecimalComma;
   private final Executor lastCheckExecutor;
   private final RangeSequence<InputChunk> lines;
   private final InputTally tally = new InputTally();
@@ -48,6 +52,10 @@ public final class SplitInput implements InputSource, AutoCloseable {
     this.storage = storage;
     this.split = split;
     this.settings = settings;
+    hasDecimalComma =
+        InputOption.DECIMAL_SEPARATOR
+            .findValue(settings)
+            .equals(Optional.of(DecimalSeparator.COMMA.name()));
     this.lastCheckExecutor = lastCheckExecutor;
     lines = new RangeSequence<>(storage, split, lastCheckExecutor, this::openLines);
   }
@@ -82,6 +90,9 @@ public final class SplitInput implements InputSource, AutoCloseable {
       evidence = new ColumnEvidence(projection.fields(), settings, tally);
     }
     RowBatch batch = sequence.readNext();
+    if (batch != null && hasDecimalComma) {
+      batch.getRecordColumn().enableDecimalComma();
+    }
     Objects.requireNonNull(evidence).startBatch(batch);
     return batch;
   }

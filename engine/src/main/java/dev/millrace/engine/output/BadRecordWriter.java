@@ -2,6 +2,7 @@ package dev.millrace.engine.output;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.millrace.api.internal.Bytes;
 import dev.millrace.engine.program.BadRecordSink;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StoragePath;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * separated by tabs. The file is created with the first record.
  */
 public final class BadRecordWriter implements BadRecordSink, AutoCloseable {
+  /** Precedes each later line of a record, so that every line starts in the fourth field. */
+  private static final byte[] EMPTY_FIELDS = {'\t', '\t', '\t'};
+
   private final Storage storage;
   private final StoragePath file;
   private @Nullable OutputWriter writer;
@@ -30,7 +34,14 @@ public final class BadRecordWriter implements BadRecordSink, AutoCloseable {
     byte[] prefix =
         (toField(path) + '\t' + fileOffset + '\t' + toField(reason) + '\t').getBytes(UTF_8);
     writer.writeRows(prefix, 0, prefix.length, 0);
-    writer.writeRows(line, 0, line.length, 0);
+    int start = 0;
+    for (int lineFeed;
+        (lineFeed = Bytes.findByte(line, start, line.length, (byte) '\n')) < line.length;
+        start = lineFeed + 1) {
+      writer.writeRows(line, start, lineFeed + 1 - start, 0);
+      writer.writeRows(EMPTY_FIELDS, 0, EMPTY_FIELDS.length, 0);
+    }
+    writer.writeRows(line, start, line.length - start, 0);
     writer.writeRows(new byte[] {'\n'}, 0, 1, 1);
   }
 

@@ -3,7 +3,9 @@ package dev.millrace.engine.program;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** The lines that readers skipped and the columns that they found. One thread updates it. */
 public final class InputTally {
@@ -25,6 +27,8 @@ public final class InputTally {
 
   private final Map<SkipReason, Long> skippedLineCounts = new EnumMap<>(SkipReason.class);
   private final Map<String, Boolean> columnPresence = new TreeMap<>();
+  private final Set<String> normalizedNumberColumns = new TreeSet<>();
+  private final Set<String> trailingZeroColumns = new TreeSet<>();
 
   public void addSkippedLine(SkipReason reason) {
     skippedLineCounts.merge(reason, 1L, Long::sum);
@@ -35,7 +39,27 @@ public final class InputTally {
     columnPresence.merge(name, isPresent, Boolean::logicalOr);
   }
 
+  /** Records that a number of JSON or Parquet was read as text, without trailing zeros. */
+  public void addNormalizedNumberColumn(String name) {
+    normalizedNumberColumns.add(name);
+  }
+
+  /** Records that a cell such as {@code 123.0} was read as text. */
+  public void addTrailingZeroColumn(String name) {
+    trailingZeroColumns.add(name);
+  }
+
+  public List<String> listNormalizedNumberColumns() {
+    return List.copyOf(normalizedNumberColumns);
+  }
+
+  public List<String> listTrailingZeroColumns() {
+    return List.copyOf(trailingZeroColumns);
+  }
+
   public void addTally(InputTally other) {
+    normalizedNumberColumns.addAll(other.normalizedNumberColumns);
+    trailingZeroColumns.addAll(other.trailingZeroColumns);
     other.skippedLineCounts.forEach(
         (reason, count) -> skippedLineCounts.merge(reason, count, Long::sum));
     other.columnPresence.forEach(this::addColumn);
@@ -53,7 +77,10 @@ public final class InputTally {
     return new TreeMap<>(columnPresence);
   }
 
-  /** Fails the job if this tally of its whole input lacks a column, as the coordinator does. */
+  /**
+   * Fails the job if this tally of its whole input lacks a column, or may spell one number in two
+   * ways, as the coordinator does.
+   */
   public void checkColumnsFound() {
     List<String> absentNames =
         columnPresence.entrySet().stream()
@@ -67,6 +94,16 @@ public final class InputTally {
               + String.join(", ", absentNames)
               + ". Correct the name, or declare it with @Column(mayBeAbsent = true) in Java or"
               + " MAY_BE_ABSENT in Python");
+    }
+    for (String name : trailingZeroColumns) {
+      if (normalizedNumberColumns.contains(name)) {
+        throw new TaskFailure(
+            TaskFailure.Kind.INVALID_JOB,
+            "The column "
+                + name
+                + " is read as text from numbers of JSON or Parquet, which lose trailing zeros, and from cells"
+                + " such as 123.0, which keep them, so one value would be two keys. Declare it as a number");
+      }
     }
   }
 }

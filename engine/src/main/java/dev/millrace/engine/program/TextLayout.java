@@ -2,6 +2,7 @@ package dev.millrace.engine.program;
 
 import dev.millrace.api.internal.CsvParser;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  * split and every record has the same.
  *
  * @param csvDelimiter the delimiter of the CSV methods that take none
- * @param shadowedNames JSON members that appear beside the exact name of a field that they also
- *     match, and so are other columns
+ * @param jsonNames what the first rows of JSON show about the members that the job reads
  * @param guessedFieldCount the number of fields in a record if only the first rows suggest that
  *     fields are quoted; 0 if the quoting is declared, or if there is none
  */
@@ -21,7 +21,7 @@ public record TextLayout(
     char csvDelimiter,
     Quoting quoting,
     @Nullable Header header,
-    Set<String> shadowedNames,
+    JsonNames jsonNames,
     int guessedFieldCount) {
   public static final TextLayout LINES = forLines(',', Quoting.NONE);
 
@@ -89,13 +89,28 @@ public record TextLayout(
       boolean isDirective,
       int numericColumnIndex) {}
 
-  /** Returns the layout of lines that only the job interprets. */
-  public static TextLayout forLines(char csvDelimiter, Quoting quoting) {
-    return new TextLayout(Syntax.LINES, '\t', csvDelimiter, quoting, null, Set.of(), 0);
+  /**
+   * The members of the JSON objects at one path in the first rows.
+   *
+   * @param shadowedNames those that appear beside the exact name of a field that they also match,
+   *     and so are other columns
+   * @param presentFields by the name of each field that a member matches, the same for its values
+   */
+  public record JsonNames(Set<String> shadowedNames, Map<String, JsonNames> presentFields) {
+    public static final JsonNames NONE = new JsonNames(Set.of(), Map.of());
+
+    public JsonNames getNested(String fieldName) {
+      return presentFields.getOrDefault(fieldName, NONE);
+    }
   }
 
-  public static TextLayout forJson(Set<String> shadowedNames) {
-    return new TextLayout(Syntax.JSON, '\t', ',', Quoting.NONE, null, shadowedNames, 0);
+  /** Returns the layout of lines that only the job interprets. */
+  public static TextLayout forLines(char csvDelimiter, Quoting quoting) {
+    return new TextLayout(Syntax.LINES, '\t', csvDelimiter, quoting, null, JsonNames.NONE, 0);
+  }
+
+  public static TextLayout forJson(JsonNames names) {
+    return new TextLayout(Syntax.JSON, '\t', ',', Quoting.NONE, null, names, 0);
   }
 
   public boolean isCsv() {

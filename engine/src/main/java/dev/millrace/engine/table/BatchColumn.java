@@ -28,8 +28,18 @@ public abstract class BatchColumn {
     UNKNOWN
   }
 
+  /** What {@link #getText} has returned that bears on whether one number has one text. */
+  public enum NumberText {
+    NONE,
+    /** A stored number, whose text has no trailing zeros. */
+    NORMALIZED,
+    /** A cell such as {@code 123.0}, which may be a number or a version. */
+    TRAILING_ZERO
+  }
+
   private final String name;
   private final BatchColumn[] children;
+  private NumberText numberText = NumberText.NONE;
 
   protected BatchColumn(String name) {
     this(name, List.of());
@@ -54,8 +64,26 @@ public abstract class BatchColumn {
     return children.length;
   }
 
+  public final NumberText getObservedNumberText() {
+    return numberText;
+  }
+
+  protected final void observeNumberText(NumberText observed) {
+    numberText = observed;
+  }
+
   public Presence getPresence() {
     return Presence.PRESENT;
+  }
+
+  /**
+   * Makes a comma the decimal separator of the numbers that this column and its children store as
+   * text.
+   */
+  public void enableDecimalComma() {
+    for (BatchColumn child : children) {
+      child.enableDecimalComma();
+    }
   }
 
   public abstract boolean isNull(int row);

@@ -20,6 +20,11 @@ final class ConstantColumn extends TextColumn {
   }
 
   @Override
+  protected boolean isLocalized(int row) {
+    return false;
+  }
+
+  @Override
   public boolean isNull(int row) {
     return value == null;
   }

@@ -8,6 +8,7 @@ import java.time.format.DateTimeParseException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A column that is stored as text, and parsed as the field's type without surrounding spaces. */
@@ -15,6 +16,11 @@ public abstract class TextColumn extends BatchColumn {
   // A number of at most this length and of normal magnitude keeps all of its digits.
   private static final int MAX_EXACT_FLOAT_BYTES = 7;
   private static final int MAX_EXACT_DOUBLE_BYTES = 15;
+
+  private static final Pattern GROUPED =
+      Pattern.compile("[-+]?[1-9]\\d{0,2}(\\.\\d{3}){1,12}(,\\d+)?");
+
+  private boolean hasDecimalComma;
 
   protected TextColumn(String name) {
     super(name);
@@ -26,6 +32,31 @@ public abstract class TextColumn extends BatchColumn {
 
   @Override
   public abstract Text getText(int row);
+
+  @Override
+  public final void enableDecimalComma() {
+    hasDecimalComma = true;
+    super.enableDecimalComma();
+  }
+
+  /** Returns false if the value's format fixes its decimal separator, as for a number of JSON. */
+  protected boolean isLocalized(int row) {
+    return true;
+  }
+
+  /** Returns a number with a decimal point and without grouping. */
+  private Text getNumberText(int row) {
+    Text text = getText(row).trim();
+    return hasDecimalComma && isLocalized(row) ? convertDecimalComma(text.toString()) : text;
+  }
+
+  private Text convertDecimalComma(String number) {
+    if (number.contains(".") && !GROUPED.matcher(number).matches()) {
+      throw createValueError(
+          "a point does not separate thousands, but the file's --decimal-separator is comma");
+    }
+    return Text.of(number.replace(".", "").replace(',', '.'));
+  }
 
   @Override
   public byte[] getBytes(int row) {
@@ -41,7 +72,7 @@ public abstract class TextColumn extends BatchColumn {
   @Override
   public long getLong(int row) {
     try {
-      return getText(row).trim().parseLong();
+      return getNumberText(row).parseLong();
     } catch (NumberFormatException e) {
       throw createParseError(e);
     }
@@ -49,7 +80,7 @@ public abstract class TextColumn extends BatchColumn {
 
   @Override
   public float getFloat(int row) {
-    Text text = getText(row).trim();
+    Text text = getNumberText(row);
     double exact = parseDouble(text);
     float value = Double.isFinite(exact) ? Float.parseFloat(text.toString()) : (float) exact;
     if (Float.isInfinite(value) && !Double.isInfinite(exact)) {
@@ -64,7 +95,7 @@ public abstract class TextColumn extends BatchColumn {
 
   @Override
   public double getDouble(int row) {
-    Text text = getText(row).trim();
+    Text text = getNumberText(row);
     double value = parseDouble(text);
     if (Double.isFinite(value)
         && (text.getByteCount() > MAX_EXACT_DOUBLE_BYTES || Math.abs(value) < Double.MIN_NORMAL)) {
@@ -120,7 +151,7 @@ public abstract class TextColumn extends BatchColumn {
   @Override
   public BigDecimal getDecimal(int row) {
     try {
-      return getText(row).trim().parseBigDecimal();
+      return getNumberText(row).parseBigDecimal();
     } catch (NumberFormatException e) {
       throw createParseError(e);
     }

@@ -114,7 +114,7 @@ class StorageChangesIT {
   }
 
   @Test
-  void missingColumnOnHdfsFailsBeforeItsFileIsMappedAndCommitsNothing() throws Exception {
+  void missingColumnOnHdfsFailsBeforeAnyFileIsMappedAndCommitsNothing() throws Exception {
     Path mappedSites = directory.resolve("mapped-sites");
     Path job =
         Files.writeString(
@@ -152,7 +152,7 @@ class StorageChangesIT {
                   root + "/output");
           assertThat(result.exitCode()).isEqualTo(1);
           assertThat(result.stderr()).contains("b.csv", "no column cost");
-          assertThat(Files.readString(mappedSites)).doesNotContain("b");
+          assertThat(Files.readString(mappedSites)).isEmpty();
           assertThat(hdfs.exists("/output")).isFalse();
         }
       }

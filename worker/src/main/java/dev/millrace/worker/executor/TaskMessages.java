@@ -144,6 +144,8 @@ final class TaskMessages {
             .setStoredBytes(map.storedBytes())
             .setSkippedDigest(map.skippedDigest())
             .putAllSkippedLines(map.inputTally().getSkippedLines())
+            .addAllNormalizedNumberColumns(map.inputTally().listNormalizedNumberColumns())
+            .addAllTrailingZeroColumns(map.inputTally().listTrailingZeroColumns())
             .putAllColumnPresence(map.inputTally().getColumnPresence());
     if (map.badRecords() != null) {
       message.setBadRecords(toStagedFile(map.badRecords()));

@@ -169,6 +169,13 @@ public final class JobLedger {
           + ". Correct the name, or declare it with @Column(mayBeAbsent = true) in Java or"
           + " MAY_BE_ABSENT in Python";
     }
+    Optional<String> ambiguousColumn = totals.findColumnWithTwoSpellings();
+    if (ambiguousColumn.isPresent()) {
+      return "The column "
+          + ambiguousColumn.get()
+          + " is read as text from numbers of JSON or Parquet, which lose trailing zeros, and from cells"
+          + " such as 123.0, which keep them, so one value would be two keys. Declare it as a number";
+    }
     if (!isComplete()) {
       return null; // Whether a partial sum overflows depends on the order in which tasks finish.
     }

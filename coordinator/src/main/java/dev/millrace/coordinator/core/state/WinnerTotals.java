@@ -39,6 +39,9 @@ final class WinnerTotals {
   /** For each column, the number of maps that found it. */
   private final Map<String, Sum> columnPresence = new TreeMap<>();
 
+  private final Map<String, Sum> normalizedNumberColumns = new TreeMap<>();
+  private final Map<String, Sum> trailingZeroColumns = new TreeMap<>();
+
   private long mapFingerprint;
 
   void addWinner(WinnerChosen winner) {
@@ -101,6 +104,13 @@ final class WinnerTotals {
         .toList();
   }
 
+  /** Returns a column whose text may spell one number in two ways. */
+  Optional<String> findColumnWithTwoSpellings() {
+    return trailingZeroColumns.keySet().stream()
+        .filter(normalizedNumberColumns::containsKey)
+        .findFirst();
+  }
+
   JobTotals.Builder toBuilder() {
     JobTotals.Builder copy = totals.build().toBuilder();
     counters.forEach((name, sum) -> copy.putCounters(name, sum.toSaturatedLong()));
@@ -124,6 +134,10 @@ final class WinnerTotals {
       accumulateShuffle(totals.getProducedBuilder(), map.getProduced(), sign);
       map.getSkippedLinesMap()
           .forEach((reason, count) -> accumulateSum(skippedLines, reason, count, sign));
+      map.getNormalizedNumberColumnsList()
+          .forEach(name -> accumulateSum(normalizedNumberColumns, name, 1, sign));
+      map.getTrailingZeroColumnsList()
+          .forEach(name -> accumulateSum(trailingZeroColumns, name, 1, sign));
       map.getColumnPresenceMap()
           .forEach(
               (name, isPresent) -> accumulateSum(columnPresence, name, isPresent ? 1 : 0, sign));

@@ -16,11 +16,15 @@ import java.util.function.Function;
 
 /** Matches a projection's fields with a file's schema, and collects the leaves that they need. */
 final class ColumnBinder {
+  /** The children of a map's entry have these meanings by position, whatever their stored names. */
+  private static final List<String> ENTRY_NAMES = List.of("key", "value");
+
   private final StoragePath path;
   private final WriterCalendar calendar;
   private final Function<SchemaNode, LeafReader> readerFactory;
   private final TreeMap<Integer, LeafReader> readersByLeafIndex = new TreeMap<>();
   private final List<GroupColumn> groups = new ArrayList<>();
+  private final List<SchemaNode> mapEntries = new ArrayList<>();
 
   ColumnBinder(
       StoragePath path, WriterCalendar calendar, Function<SchemaNode, LeafReader> readerFactory) {
@@ -32,6 +36,11 @@ final class ColumnBinder {
   /** Returns the columns of {@code fields}, which name children of {@code group}. */
   List<BatchColumn> bindFields(List<Field> fields, SchemaNode group) throws SchemaException {
     List<String> names = group.children.stream().map(SchemaNode::getName).toList();
+    if (mapEntries.contains(group)
+        && names.size() == ENTRY_NAMES.size()
+        && fields.stream().map(Field::name).allMatch(ENTRY_NAMES::contains)) {
+      names = ENTRY_NAMES;
+    }
     return new ColumnNames(path, names, group.path.isEmpty())
         .bindColumns(
             fields,
@@ -79,6 +88,9 @@ final class ColumnBinder {
       throws SchemaException {
     boolean isAny = field.kind() == Kind.ANY;
     checkType(isAny || field.kind() == Kind.LIST, field, repeated, isMap ? "a map" : "a list");
+    if (isMap) {
+      mapEntries.add(element);
+    }
     BatchColumn child = bindValue(isAny ? field : field.children().getFirst(), element);
     boolean hasTextKeys =
         isMap

@@ -68,6 +68,7 @@ final class FloatingPointColumn extends ValueColumn {
 
   @Override
   public Text getText(int row) {
+    observeNumberText(NumberText.NORMALIZED);
     return Text.of(
         Double.isFinite(readUnroundedValue(row))
             ? formatNumber(getDecimal(row))

@@ -44,6 +44,9 @@ abstract class ValueColumn extends BatchColumn {
   @Override
   public Text getText(int row) {
     Object value = readValue(row);
+    if (value instanceof Number) {
+      observeNumberText(NumberText.NORMALIZED);
+    }
     return Text.of(value instanceof BigDecimal decimal ? formatNumber(decimal) : value.toString());
   }
 

@@ -1,6 +1,8 @@
 package dev.millrace.engine.format.text;
 
 import dev.millrace.api.Text;
+import dev.millrace.api.TextAccess;
+import dev.millrace.api.internal.Numbers;
 import dev.millrace.engine.program.TextLayout.DecimalSeparator;
 import dev.millrace.engine.program.TextLayout.Header;
 import dev.millrace.engine.table.BatchColumn;
@@ -13,6 +15,7 @@ final class CellColumn extends TextColumn {
   private final TextRows rows;
   private final int index;
   private final boolean holdsText;
+  private final boolean isTextField;
 
   /** Whether the file is a W3C log, in which a hyphen stands for no value. */
   private final boolean isHyphenNull;
@@ -25,6 +28,7 @@ final class CellColumn extends TextColumn {
     this.index = index;
     this.isHyphenNull = isHyphenNull;
     constants = field.constants();
+    isTextField = field.kind() == Field.Kind.TEXT;
     holdsText =
         (field.kind() == Field.Kind.TEXT && field.constants().isEmpty())
             || field.kind() == Field.Kind.BYTES
@@ -60,6 +64,23 @@ final class CellColumn extends TextColumn {
 
   @Override
   public Text getText(int row) {
-    return rows.getBlock().getCell(row, index);
+    Text text = rows.getBlock().getCell(row, index);
+    if (isTextField
+        && hasTrailingZero(
+            TextAccess.getBytes(text), TextAccess.getStart(text), TextAccess.getEnd(text))) {
+      observeNumberText(NumberText.TRAILING_ZERO);
+    }
+    return text;
+  }
+
+  /** Returns whether a cell is a decimal number whose fraction ends with a zero. */
+  private static boolean hasTrailingZero(byte[] bytes, int start, int end) {
+    int digitsStart = start < end && bytes[start] == '-' ? start + 1 : start;
+    int point = Numbers.skipDigits(bytes, digitsStart, end);
+    return point > digitsStart
+        && point < end
+        && bytes[point] == '.'
+        && bytes[end - 1] == '0'
+        && Numbers.skipDigits(bytes, point + 1, end) == end;
   }
 }

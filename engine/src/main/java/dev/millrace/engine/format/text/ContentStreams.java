@@ -83,19 +83,6 @@ final class ContentStreams {
         _ -> "it holds bytes that are not valid " + charset + "; check --encoding");
   }
 
-  /** Replaces each CR by an LF, which changes no offset. */
-  static BufferedInputStream replaceCarriageReturns(InputStream source) {
-    return wrapStream(
-        source,
-        (bytes, start, length) -> {
-          int count = source.read(bytes, start, length);
-          for (int index = start; index < start + count; index++) {
-            bytes[index] = bytes[index] == '\r' ? (byte) '\n' : bytes[index];
-          }
-          return count;
-        });
-  }
-
   /** Returns the compression whose magic number starts {@code stream}. */
   static Compression detectCompression(BufferedInputStream stream) throws IOException {
     String text = new String(peekBytes(stream, MAGIC_BYTES), StandardCharsets.ISO_8859_1);

@@ -4,8 +4,10 @@ import static dev.millrace.engine.format.text.ContentStreams.peekBytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.api.internal.Bytes;
+import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.Syntax;
 import dev.millrace.engine.program.TextLayout;
+import dev.millrace.engine.program.TextLayout.JsonNames;
 import dev.millrace.engine.program.TextLayout.Quoting;
 import dev.millrace.storage.Compression;
 import dev.millrace.storage.InputFile;
@@ -14,7 +16,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.util.Arrays;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the start of a file, which shows its compression, its line terminator and its layout. */
 final class FileHead {
@@ -32,7 +34,9 @@ final class FileHead {
   BufferedInputStream content;
 
   private final String path;
-  private boolean hasCarriageReturnLines;
+
+  /** The latest stream of a file whose lines end with CR; null for any other file. */
+  private @Nullable CarriageReturnLines carriageReturnLines;
 
   /**
    * @param stored the file's bytes from offset 0
@@ -66,9 +70,23 @@ final class FileHead {
     }
   }
 
-  /** Returns {@code stream}, some of the file's content, with an LF at the end of each line. */
-  InputStream convertTerminators(InputStream stream) {
-    return hasCarriageReturnLines ? ContentStreams.replaceCarriageReturns(stream) : stream;
+  /**
+   * Returns {@code stream}, the file's content from {@code offset}, with an LF at the end of each
+   * line.
+   */
+  InputStream convertTerminators(InputStream stream, long offset) {
+    if (carriageReturnLines == null) {
+      return stream;
+    }
+    carriageReturnLines = new CarriageReturnLines(stream, offset);
+    return carriageReturnLines;
+  }
+
+  /** Undoes the conversion of terminators inside the records of the latest stream's next chunk. */
+  void restoreQuotedFields(InputChunk chunk) {
+    if (carriageReturnLines != null) {
+      carriageReturnLines.restoreQuotedFields(chunk);
+    }
   }
 
   /** The first rows start after any NULs, of which log rotation leaves more than memory holds. */
@@ -84,10 +102,10 @@ final class FileHead {
       byte[] prefix = peekBytes(content, length);
       int lineFeed = Bytes.findByte(prefix, 0, prefix.length, (byte) '\n');
       if (options.hasHeader()
-          && !hasCarriageReturnLines
+          && carriageReturnLines == null
           && endsWithCarriageReturn(prefix, lineFeed)) {
-        hasCarriageReturnLines = true;
-        content = ContentStreams.replaceCarriageReturns(content);
+        carriageReturnLines = new CarriageReturnLines(content, offset);
+        content = new BufferedInputStream(carriageReturnLines);
         prefix = peekBytes(content, length);
       } else if (lineFeed < prefix.length) {
         TextFormatCheck.checkLineTerminator(path, prefix, lineFeed, false);
@@ -109,9 +127,11 @@ final class FileHead {
     if (options.declaresCsv()) {
       char delimiter = options.getCsvDelimiter();
       Quoting quoting = options.findQuoting().orElse(Quoting.DOUBLE);
-      return new TextLayout(Syntax.CSV, delimiter, delimiter, quoting, null, Set.of(), 0);
+      return new TextLayout(Syntax.CSV, delimiter, delimiter, quoting, null, JsonNames.NONE, 0);
     }
-    return options.syntax() == Syntax.JSON ? TextLayout.forJson(Set.of()) : options.getLineLayout();
+    return options.syntax() == Syntax.JSON
+        ? TextLayout.forJson(JsonNames.NONE)
+        : options.getLineLayout();
   }
 
   /**

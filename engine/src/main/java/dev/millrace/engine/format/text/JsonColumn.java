@@ -8,6 +8,8 @@ import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.JsonObject;
 import dev.millrace.api.internal.Utf8;
+import dev.millrace.engine.input.StorageFailures;
+import dev.millrace.engine.program.TextLayout.JsonNames;
 import dev.millrace.engine.table.BatchColumn;
 import dev.millrace.engine.table.Field;
 import dev.millrace.engine.table.TextColumn;
@@ -16,7 +18,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,9 @@ public final class JsonColumn extends TextColumn {
   /** Supplies an absent value: the cell that holds the JSON, or a directory's column. */
   private final @Nullable BatchColumn fallback;
 
+  private final @Nullable String jsonFile;
   private final boolean isTextField;
+  private final boolean isOptional;
   private byte[] bytes = {};
   private long range = ByteRange.ABSENT;
   private long @Nullable [] elementRanges;
@@ -39,19 +42,34 @@ public final class JsonColumn extends TextColumn {
   private boolean wasPresent;
   private boolean wasAbsent;
 
-  JsonColumn(Field field, @Nullable BatchColumn fallback) {
+  /**
+   * @param names what the first rows show about the objects in this column
+   * @param jsonFile the file's URI, or null for the JSON of a cell or a directory
+   */
+  JsonColumn(
+      Field field, @Nullable BatchColumn fallback, JsonNames names, @Nullable String jsonFile) {
     List<JsonColumn> children =
-        field.children().stream().map(child -> new JsonColumn(child, null)).toList();
+        field.children().stream()
+            .map(
+                child ->
+                    new JsonColumn(
+                        child,
+                        null,
+                        field.kind() == Field.Kind.LIST ? names : names.getNested(child.name()),
+                        jsonFile))
+            .toList();
     super(field.name(), children);
     this.children = children;
-    this.members = new JsonMembers(children, Set.of());
+    this.members = new JsonMembers(children, names.shadowedNames(), jsonFile);
+    this.jsonFile = jsonFile;
     this.fallback = fallback;
+    isOptional = field.isOptional();
     isTextField = field.kind() == Field.Kind.TEXT;
   }
 
   /** Returns {@code text}, or if {@code field} is a list or a record, the column of its JSON. */
   public static BatchColumn parseIfNested(Field field, BatchColumn text) {
-    return field.children().isEmpty() ? text : new JsonColumn(field, text);
+    return field.children().isEmpty() ? text : new JsonColumn(field, text, JsonNames.NONE, null);
   }
 
   /** Sets the value to a result of {@link JsonObject#getValueRange}. */
@@ -61,6 +79,22 @@ public final class JsonColumn extends TextColumn {
     isValidUtf8 = isSourceValid;
     isAbsent = false;
     wasPresent = true;
+    if (fallback != null && jsonFile != null && isOptional) {
+      checkEqualsDirectory(fallback, jsonFile);
+    }
+  }
+
+  /** Other objects got the directory's value, although their own may be null. */
+  private void checkEqualsDirectory(BatchColumn directory, String uri) {
+    if (isNull(0) != directory.isNull(0)
+        || (!isNull(0) && !getText(0).equals(directory.getText(0)))) {
+      throw StorageFailures.toTaskFailure(
+          new InvalidInputException(
+              uri,
+              ("a directory supplies the column %s, which the first rows lack, but a later object has another value;"
+                      + " rename the directory or the member")
+                  .formatted(getName())));
+    }
   }
 
   void setAbsent() {
@@ -92,13 +126,21 @@ public final class JsonColumn extends TextColumn {
       Text text = getFallbackText(row);
       source = TextAccess.getBytes(text);
       valueRange = ByteRange.of(TextAccess.getStart(text), TextAccess.getEnd(text));
-    } else if (isTextField && isDecimalNumber(source, valueRange)) {
-      source = formatNumber(TextAccess.wrapJsonValue(source, valueRange)).getBytes(US_ASCII);
-      valueRange = ByteRange.of(0, source.length);
+    } else if (isTextField && isNumber(source, valueRange)) {
+      observeNumberText(NumberText.NORMALIZED);
+      if (isDecimalNumber(source, valueRange)) {
+        source = formatNumber(TextAccess.wrapJsonValue(source, valueRange)).getBytes(US_ASCII);
+        valueRange = ByteRange.of(0, source.length);
+      }
     } else if (!isValidUtf8) {
       Utf8.checkValid(source, ByteRange.getStart(valueRange), ByteRange.getEnd(valueRange));
     }
     return TextAccess.wrapJsonValue(source, valueRange);
+  }
+
+  @Override
+  protected boolean isLocalized(int row) {
+    return !isAbsent && bytes[ByteRange.getEnd(getRange(row))] == '"';
   }
 
   @Override
@@ -130,12 +172,16 @@ public final class JsonColumn extends TextColumn {
     return isAbsent ? text : convertValue(bytes, getRange(row));
   }
 
+  private static boolean isNumber(byte[] source, long valueRange) {
+    int end = ByteRange.getEnd(valueRange);
+    return source[end] != '"' && Character.isDigit(source[end - 1]);
+  }
+
   /** Returns whether a value is a number with a fraction or an exponent. */
   private static boolean isDecimalNumber(byte[] source, long valueRange) {
     int start = ByteRange.getStart(valueRange);
     int end = ByteRange.getEnd(valueRange);
-    return source[end] != '"'
-        && Character.isDigit(source[end - 1])
+    return isNumber(source, valueRange)
         && Bytes.findAnyByte(source, start, end, (byte) '.', (byte) 'e', (byte) 'E') < end;
   }
 

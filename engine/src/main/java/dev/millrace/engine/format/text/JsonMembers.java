@@ -4,16 +4,16 @@ import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.JsonObject;
+import dev.millrace.engine.input.StorageFailures;
 import dev.millrace.engine.table.ColumnNames;
-import dev.millrace.engine.table.Field;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the members of JSON objects to the columns whose names they match. */
 final class JsonMembers {
@@ -24,22 +24,27 @@ final class JsonMembers {
   private final List<String> names;
   private final List<String> normalizedNames;
   private final Set<String> shadowedNames;
+  private final @Nullable String jsonFile;
 
   /** For each column, the number of the last object that had its member. */
   private final long[] assignmentNumbers;
 
   private long objectCount;
 
-  private final Map<String, Integer> indexesByName = new HashMap<>();
+  private final Map<String, int[]> indexesByName = new HashMap<>();
 
   /** The latest name at each member position. Objects of one file mostly repeat their order. */
   private CachedName[] cachedNames = {};
 
-  /** A name, whose two words identify it if it has at most 16 bytes, and its column or -1. */
+  /** A name, whose two words identify it if it has at most 16 bytes, and its columns. */
   @SuppressWarnings("ArrayRecordComponent") // Never modified or compared.
-  private record CachedName(byte[] bytes, long firstWord, long lastWord, int columnIndex) {}
+  private record CachedName(byte[] bytes, long firstWord, long lastWord, int[] columnIndexes) {}
 
-  JsonMembers(List<JsonColumn> columns, Set<String> shadowedNames) {
+  /**
+   * @param jsonFile the file's URI, or null for the JSON of a cell or a directory
+   */
+  JsonMembers(List<JsonColumn> columns, Set<String> shadowedNames, @Nullable String jsonFile) {
+    this.jsonFile = jsonFile;
     this.shadowedNames = shadowedNames;
     this.columns = columns.toArray(new JsonColumn[0]);
     names = columns.stream().map(JsonColumn::getName).toList();
@@ -47,37 +52,13 @@ final class JsonMembers {
     assignmentNumbers = new long[columns.size()];
   }
 
-  /** Returns the members in {@code sample} that match a field whose exact name is beside them. */
-  static Set<String> findShadowedNames(FirstRows sample, List<Field> fields) {
-    Set<List<String>> nameLists = new HashSet<>();
-    Set<String> shadowedNames = new HashSet<>();
-    for (int start : sample.listLineStarts(0, Integer.MAX_VALUE)) {
-      byte[] line = sample.copyLine(start);
-      try {
-        nameLists.add(listNames(line, JsonObject.parse(line, 0, line.length)));
-      } catch (IllegalArgumentException _) {
-        // The split that owns the line reports it as a bad record.
-      }
-    }
-    for (Field field : fields) {
-      String normalizedName = ColumnNames.normalizeName(field.name());
-      nameLists.stream()
-          .filter(names -> names.contains(field.name()))
-          .flatMap(List::stream)
-          .filter(name -> ColumnNames.normalizeName(name).equals(normalizedName))
-          .forEach(shadowedNames::add);
-    }
-    return shadowedNames;
-  }
-
   void assignMembers(byte[] bytes, JsonObject object, boolean isValidUtf8) {
     objectCount++;
     for (int memberIndex = 0; memberIndex < object.getMemberCount(); memberIndex++) {
-      int index = findColumnIndex(bytes, object.getNameRange(memberIndex), memberIndex);
-      if (index >= 0) {
+      for (int index : findColumnIndexes(bytes, object.getNameRange(memberIndex), memberIndex)) {
         int valueIndex =
             assignmentNumbers[index] == objectCount
-                ? findExactMember(bytes, object, columns[index])
+                ? findExactMember(bytes, object, index)
                 : memberIndex;
         assignmentNumbers[index] = objectCount;
         columns[index].setValue(bytes, object.getValueRange(valueIndex), isValidUtf8);
@@ -90,29 +71,48 @@ final class JsonMembers {
     }
   }
 
-  /** Decides between several members that match {@code column}. */
-  private static int findExactMember(byte[] bytes, JsonObject object, JsonColumn column) {
+  /**
+   * Decides between several members that match a column. In a JSON file, whose first rows did not
+   * show them together, it fails the task: other objects were read by the inexact name.
+   */
+  private int findExactMember(byte[] bytes, JsonObject object, int columnIndex) {
+    JsonColumn column = columns[columnIndex];
     List<String> memberNames = listNames(bytes, object);
     int index = memberNames.indexOf(column.getName());
     if (index < 0 || index != memberNames.lastIndexOf(column.getName())) {
       throw column.createValueError("more than one JSON member matches it");
     }
+    for (String name : memberNames) {
+      if (jsonFile != null
+          && !name.equals(column.getName())
+          && Arrays.stream(findColumnIndexes(name)).anyMatch(match -> match == columnIndex)) {
+        throw StorageFailures.toTaskFailure(
+            new InvalidInputException(
+                jsonFile,
+                ("an object has both %1$s and %2$s, unlike the first rows, so %2$s may be read as %1$s in other objects;"
+                        + " add a column with the exact name %2$s to those that the job reads")
+                    .formatted(column.getName(), name)));
+      }
+    }
     return index;
   }
 
-  private static List<String> listNames(byte[] bytes, JsonObject object) {
+  static List<String> listNames(byte[] bytes, JsonObject object) {
     return IntStream.range(0, object.getMemberCount())
         .mapToObj(index -> TextAccess.wrapJsonValue(bytes, object.getNameRange(index)).toString())
         .toList();
   }
 
-  private int findColumnIndex(String name) {
-    return names.contains(name) || shadowedNames.contains(name)
-        ? names.indexOf(name)
-        : normalizedNames.indexOf(ColumnNames.normalizeName(name));
+  private int[] findColumnIndexes(String name) {
+    boolean isExact = names.contains(name) || shadowedNames.contains(name);
+    List<String> candidates = isExact ? names : normalizedNames;
+    String expected = isExact ? name : ColumnNames.normalizeName(name);
+    return IntStream.range(0, columns.length)
+        .filter(index -> candidates.get(index).equals(expected))
+        .toArray();
   }
 
-  private int findColumnIndex(byte[] bytes, long nameRange, int memberIndex) {
+  private int[] findColumnIndexes(byte[] bytes, long nameRange, int memberIndex) {
     int start = ByteRange.getStart(nameRange);
     int length = ByteRange.getEnd(nameRange) - start;
     if (memberIndex < cachedNames.length) {
@@ -122,19 +122,19 @@ final class JsonMembers {
           && name.lastWord == readLastWord(bytes, start, length)
           && (length <= 2 * Long.BYTES
               || Arrays.equals(bytes, start, start + length, name.bytes, 0, length))) {
-        return name.columnIndex;
+        return name.columnIndexes;
       }
     }
     return matchName(bytes, nameRange, memberIndex);
   }
 
-  private int matchName(byte[] bytes, long nameRange, int memberIndex) {
+  private int[] matchName(byte[] bytes, long nameRange, int memberIndex) {
     byte[] name =
         Arrays.copyOfRange(bytes, ByteRange.getStart(nameRange), ByteRange.getEnd(nameRange));
-    int index =
+    int[] indexes =
         indexesByName.computeIfAbsent(
             new String(name, StandardCharsets.ISO_8859_1),
-            _ -> findColumnIndex(TextAccess.wrapJsonValue(bytes, nameRange).toString()));
+            _ -> findColumnIndexes(TextAccess.wrapJsonValue(bytes, nameRange).toString()));
     if (indexesByName.size() > MAX_CACHED_MEMBER_COUNT) {
       indexesByName.clear();
     }
@@ -144,9 +144,12 @@ final class JsonMembers {
     if (memberIndex < cachedNames.length) {
       cachedNames[memberIndex] =
           new CachedName(
-              name, readFirstWord(name, 0, name.length), readLastWord(name, 0, name.length), index);
+              name,
+              readFirstWord(name, 0, name.length),
+              readLastWord(name, 0, name.length),
+              indexes);
     }
-    return index;
+    return indexes;
   }
 
   private static long readFirstWord(byte[] bytes, int start, int length) {

@@ -7,6 +7,7 @@ import dev.millrace.engine.program.InputOption;
 import dev.millrace.engine.program.Syntax;
 import dev.millrace.engine.program.TextLayout;
 import dev.millrace.engine.program.TextLayout.DecimalSeparator;
+import dev.millrace.engine.program.TextLayout.JsonNames;
 import dev.millrace.engine.program.TextLayout.Quoting;
 import dev.millrace.engine.program.TextLayout.RepeatedHeader;
 import dev.millrace.engine.table.ColumnNames;
@@ -78,7 +79,7 @@ final class LayoutDetector {
         options.syntax() == Syntax.JSON
             || (options.syntax() == null && JSON_START.matcher(firstLine).lookingAt());
     if (isJson && !requestedNames.isEmpty()) {
-      return TextLayout.forJson(JsonMembers.findShadowedNames(sample, options.fields()));
+      return TextLayout.forJson(JsonSample.collectNames(sample, options.fields()));
     }
     if (!options.hasHeader()) {
       boolean hasLines = isJson || PlainLines.isTsvOrJson(sample.bytes(), 0, sample.limit());
@@ -100,7 +101,7 @@ final class LayoutDetector {
     } else {
       start = options.isVerbatim() ? lineStarts.getFirst() : findHeader(lineStarts);
     }
-    SampleRow header = isDirective(start) ? parseDirective(start) : parseRow(start);
+    SampleRow header = isDirective(start) ? parseDirective(start) : parseHeader(start);
     if (header == null && sample.isComplete()) {
       throw new InvalidInputException(
           path, "it has no header" + headerLine.map(" at --header-line "::concat).orElse(""));
@@ -137,7 +138,7 @@ final class LayoutDetector {
         options.getCsvDelimiter(),
         quoting,
         null,
-        Set.of(),
+        JsonNames.NONE,
         isCsv ? 0 : findCommonWidth(rows));
   }
 
@@ -284,7 +285,7 @@ final class LayoutDetector {
             types.isEmptyLineNull(),
             isDirective(start),
             types.numericColumnIndex),
-        Set.of(),
+        JsonNames.NONE,
         isQuoted && !isCsv && !header.hasQuotedField ? width : 0);
   }
 
@@ -292,7 +293,7 @@ final class LayoutDetector {
   private void checkTitle(List<SampleRow> titleRows, int start, SampleRow header, ColumnTypes types)
       throws InvalidInputException {
     // Without names, only numbers below the header or a gap above it tell it from a record.
-    boolean needsGap = requestedNames.isEmpty() && types.isValidRecord(header.values);
+    boolean needsGap = requestedNames.isEmpty() && types.numericColumnIndex < 0;
     for (SampleRow row : titleRows) {
       boolean isGap = row.isComment() || row.countValues() == 0 || isSeparatorHint(row);
       boolean mayBeHeader =
@@ -375,6 +376,47 @@ final class LayoutDetector {
     String names =
         String.join(String.valueOf(delimiter), RecordFilter.splitDirectiveNames(directive));
     return new SampleRow(names.getBytes(UTF_8), delimiter, null, sample.findNextLine(start));
+  }
+
+  /**
+   * Names and values have commas too, as in "Campaign;Cost, EUR" above "c1;1,50". Another delimiter
+   * that fits the first rows as well wins if they have no other commas; otherwise the job fails.
+   */
+  private @Nullable SampleRow parseHeader(int start) throws InvalidInputException {
+    SampleRow header = parseRow(start);
+    if (header == null || header.delimiter != ',' || options.isVerbatim()) {
+      return header;
+    }
+    for (int index = 0; index < delimiters.length(); index++) {
+      for (SampleRow other : parseRows(start, delimiters.charAt(index), 1)) {
+        if (other.delimiter == ','
+            || other.getWidth() == 1
+            || other.hasStrayQuote
+            || countRequestedNames(other) < countRequestedNames(header)) {
+          continue;
+        }
+        List<SampleRow> rows = listRowsOfEqualWidth(other);
+        int advantage = rows.size() - listRowsOfEqualWidth(header).size();
+        if (rows.isEmpty() || advantage < 0) {
+          continue;
+        }
+        if (advantage > 0
+            || (hasCommasOnlyInValues(List.of(other)) && hasCommasOnlyInValues(rows))) {
+          return other;
+        }
+        throw new InvalidInputException(
+            path,
+            "both ',' and '%c' divide its header and first rows evenly; pass --delimiter"
+                .formatted(other.delimiter));
+      }
+    }
+    return header;
+  }
+
+  private List<SampleRow> listRowsOfEqualWidth(SampleRow header) {
+    return parseRows(header.nextStart, header.delimiter, SAMPLE_ROW_COUNT).stream()
+        .filter(row -> row.getWidth() == header.getWidth())
+        .toList();
   }
 
   /** Prefers a delimiter that yields requested names, then one that the next row agrees with. */

@@ -8,8 +8,6 @@ import java.util.regex.Pattern;
 /** The numbers of a file whose decimal separator is, or may be, a comma. */
 final class LocalizedNumberColumn extends TextColumn {
   private static final Pattern ONE_GROUP = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
-  private static final Pattern GROUPED =
-      Pattern.compile("[-+]?[1-9]\\d{0,2}(\\.\\d{3}){1,12}(,\\d+)?");
 
   private final CellColumn cell;
   private final DecimalSeparator separator;
@@ -18,6 +16,9 @@ final class LocalizedNumberColumn extends TextColumn {
     super(cell.getName());
     this.cell = cell;
     this.separator = separator;
+    if (separator == DecimalSeparator.COMMA) {
+      enableDecimalComma();
+    }
   }
 
   @Override
@@ -25,14 +26,14 @@ final class LocalizedNumberColumn extends TextColumn {
     return cell.isNull(row);
   }
 
-  /** Returns the number with a decimal point and without grouping. */
+  /** Refuses a number whose value depends on a separator that is unknown. */
   @Override
   public Text getText(int row) {
     Text text = cell.getText(row).trim();
-    String number = text.toString();
-    boolean hasPoint = number.contains(".");
     if (separator == DecimalSeparator.UNKNOWN) {
-      if (hasPoint && ONE_GROUP.matcher(number).matches()) {
+      String number = text.toString();
+
+      if (number.contains(".") && ONE_GROUP.matcher(number).matches()) {
         throw createValueError(
             "the point in %s may separate thousands; pass --decimal-separator point or comma"
                 .formatted(number));
@@ -41,12 +42,7 @@ final class LocalizedNumberColumn extends TextColumn {
         throw createValueError(
             "the number has a comma; if that is its decimal separator, pass --decimal-separator comma");
       }
-      return text;
     }
-    if (hasPoint && !GROUPED.matcher(number).matches()) {
-      throw createValueError(
-          "a point does not separate thousands, but the file's --decimal-separator is comma");
-    }
-    return Text.of(number.replace(".", "").replace(',', '.'));
+    return text;
   }
 }

@@ -42,6 +42,7 @@ public final class RangeReader implements RangeSource<InputChunk> {
   private TextLayout layout;
 
   private @Nullable StoredBytes stored;
+  private @Nullable FileHead fileHead;
   private InputStream content = InputStream.nullInputStream();
 
   /** Null when the range has no further record. */
@@ -108,6 +109,8 @@ public final class RangeReader implements RangeSource<InputChunk> {
     InputChunk chunk = chunker == null ? null : chunker.readChunk();
     if (chunk == null) {
       chunker = null;
+    } else if (fileHead != null) {
+      fileHead.restoreQuotedFields(chunk);
     }
     return chunk;
   }
@@ -140,6 +143,7 @@ public final class RangeReader implements RangeSource<InputChunk> {
       }
     }
     var head = new FileHead(range.file(), openStoredBytes(0), options);
+    fileHead = head;
     content = head.content;
     layout = head.layout;
     if (range.offset() > 0) {
@@ -193,7 +197,9 @@ public final class RangeReader implements RangeSource<InputChunk> {
     long lookbehindBytes = 0;
     while (chunker == null && layout.getDataOffset() < getEndOffset()) {
       long startOffset = Math.max(range.offset() - lookbehindBytes, layout.getDataOffset());
-      InputStream stream = head.convertTerminators(openStoredBytes(startOffset));
+      InputStream stream =
+          head.convertTerminators(
+              openStoredBytes(startOffset), LineChunker.getStreamOffset(startOffset));
       LineChunker candidate = createChunker(stream, startOffset, getEndOffset());
       if (!layout.isCsv() || candidate.skipCsvRecords(range.offset())) {
         chunker = candidate;

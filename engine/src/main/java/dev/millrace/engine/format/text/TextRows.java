@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.millrace.engine.input.RangeSource;
 import dev.millrace.engine.program.Syntax;
 import dev.millrace.engine.program.TextLayout;
+import dev.millrace.engine.program.TextLayout.JsonNames;
 import dev.millrace.engine.table.BatchColumn;
 import dev.millrace.engine.table.ColumnNames;
 import dev.millrace.engine.table.Field;
@@ -93,14 +94,21 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
   private BatchColumn bindFields(StoragePath file, TextLayout layout, List<Field> fields)
       throws SchemaException {
     if (layout.syntax() == Syntax.JSON) {
+      JsonNames names = layout.jsonNames();
       List<JsonColumn> columns =
           fields.stream()
               .map(
                   field ->
                       new JsonColumn(
-                          field, ColumnNames.findDirectoryColumn(file, field).orElse(null)))
+                          field,
+                          field.isOptional() && names.presentFields().containsKey(field.name())
+                              ? null
+                              : ColumnNames.findDirectoryColumn(file, field).orElse(null),
+                          names.getNested(field.name()),
+                          file.toString()))
               .toList();
-      return new RecordColumn(columns, new JsonMembers(columns, layout.shadowedNames()));
+      return new RecordColumn(
+          columns, new JsonMembers(columns, names.shadowedNames(), file.toString()));
     }
     TextLayout.Header header = layout.header();
     // Only a file without records has no header.

@@ -38,6 +38,7 @@ import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.routing.RoutingStorage;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -359,6 +360,15 @@ final class TaskOutputTest {
             queryRows(
                 "SELECT text, count(*) FROM read_csv('" + quoted + "') GROUP BY 1 ORDER BY 1"))
         .containsExactly("5\" disk|5000", "a\tb\nc|1");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "duckdb-keeps-quotes-of-partitioned-csv", message = "q\"\"r")
+  void duckDbDetectsQuotingThatTheFirstFileLacks() throws Exception {
+    var options = new OutputOptions(OutputFormat.CSV, OutputCompression.NONE, true, List.of("day"));
+    Path output = runJob(WriteDatedTexts.class, 0, options, "1\tplain\n2\tq\"r\n");
+    assertThat(queryRows("SELECT text FROM '" + output + "/*/*.csv'"))
+        .containsExactly("plain", "q\"r");
   }
 
   @Test

@@ -308,6 +308,20 @@ final class ParquetReaderTest {
   }
 
   @Test
+  void mapHasItsKeyAndValueByPosition() throws IOException {
+    record Attributes(List<FixtureRows.Attribute> attributes) {}
+    List<Attributes> expected = readRecords(copyFixture("pyarrow-default"), Attributes.class);
+    InputFile renamed =
+        rewriteFooter(
+            "pyarrow-default",
+            metadata -> {
+              findElement(metadata, "key").setName("keys");
+              findElement(metadata, "value").setName("values");
+            });
+    assertThat(readRecords(renamed, Attributes.class)).isEqualTo(expected);
+  }
+
+  @Test
   void unknownOrMisplacedLogicalTypeFailsByName() throws IOException {
     Consumer<FileMetaData> annotate =
         metadata ->

@@ -166,6 +166,14 @@ class AmbiguousLinesTest {
   }
 
   @Test
+  void headerAboveEqualRowsIsNoTitle() {
+    String content = "city\n" + "Berlin, DE\n".repeat(40) + "Paris\n";
+    JobTester tester = createTester(PrintLines.class, "a.tsv", content).enableHeader();
+    assertThatThrownBy(tester::runJob).hasMessageContaining("--header-line");
+    assertThat(tester.setInputOption(InputOption.HEADER_LINE, "1").runJob().getRows()).hasSize(41);
+  }
+
+  @Test
   void titleMayMentionAColumn() {
     String content =
         "Campaign,Summer\nAccount,123\nPeriod,January\n\ncampaign,cost,country\nc1,100,US\n";
@@ -195,6 +203,28 @@ class AmbiguousLinesTest {
             .enableHeader();
     assertThatThrownBy(tester::runJob).hasMessageContainingAll("line 3", "--header-line");
     assertThat(tester.setInputOption(InputOption.HEADER_LINE, "3").runJob().getRows())
+        .containsExactly("c1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {";", "\t", "|"})
+  void commaInANameAndInNumbersIsNoDelimiter(String delimiter) {
+    String content = "Campaign;Cost, EUR\nc1;1,50\nc2;2,75\n".replace(";", delimiter);
+    assertThat(
+            createTester(PrintFirstCsvField.class, "a.csv", content)
+                .enableHeader()
+                .runJob()
+                .getRows())
+        .containsExactly("c1", "c2");
+  }
+
+  @Test
+  void twoDelimitersThatFitEveryRowNeedAnOption() {
+    JobTester tester =
+        createTester(PrintFirstCsvField.class, "a.csv", "id;last,first\nc1;Doe,Jo\n")
+            .enableHeader();
+    assertThatThrownBy(tester::runJob).hasMessageContaining("--delimiter");
+    assertThat(tester.setInputOption(InputOption.DELIMITER, ";").runJob().getRows())
         .containsExactly("c1");
   }
 

@@ -113,6 +113,15 @@ class CsvSplitTest {
     }
   }
 
+  @Test
+  void quotedLineBreaksAreKeptIfLinesEndWithACarriageReturn() throws IOException {
+    List<String> records = List.of("1,\"a\rb\",c", "2,\"a\nb\",c", "3,b,\"\r\n\r\"", "4,b,c");
+    InputFile file = writeFile("\0".repeat(8) + "a,b,c\r" + String.join("\r", records));
+    for (int splitBytes = 1; splitBytes <= file.length(); splitBytes++) {
+      assertThat(readRecords(file, splitBytes, 3, true)).isEqualTo(records);
+    }
+  }
+
   private String generateField() {
     String value = generateText(FRAGMENTS, 5);
     return value.matches("x*") && random.nextBoolean()

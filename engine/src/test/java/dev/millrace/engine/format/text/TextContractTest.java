@@ -428,6 +428,62 @@ class TextContractTest {
         .containsExactly("[empty, 4]", "[[2], 4]");
   }
 
+  @Test
+  void laterObjectWithBothSpellingsOfANameFailsTheJob() {
+    String content =
+        "{\"_id\":1,\"@timestamp\":4}\n".repeat(FILLER_ROW_COUNT)
+            + "{\"_id\":1,\"id\":2,\"@timestamp\":4}";
+    assertThatThrownBy(
+            createTester(PrintDocuments.class, "a.json", content).setMaxBadRecords(9)::runJob)
+        .hasMessageContainingAll("a.json", "both id and _id");
+  }
+
+  record Ids(Optional<Long> id) {}
+
+  record Owner(List<Ids> users) {}
+
+  static class PrintOwners extends Print<Owner> {}
+
+  @Test
+  void exactNameWinsInNestedObjectsToo() {
+    assertThat(
+            readRows(PrintOwners.class, "a.json", "{\"users\":[{\"_id\":1},{\"_id\":1,\"id\":2}]}"))
+        .containsExactly("[[Ids[empty], Ids[[2]]]]");
+  }
+
+  record Label(@Column("cost") String label, Optional<Long> cost) {}
+
+  static class PrintLabels extends Print<Label> {}
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cost\n5", "{\"cost\":5}", "{\"COST\":5}"})
+  void twoComponentsMayReadOneColumn(String content) {
+    assertThat(readRows(PrintLabels.class, "a", content)).containsExactly("[5, [5]]");
+  }
+
+  @Test
+  void directorySuppliesOnlyAMemberThatTheJsonFileLacks() {
+    String absent = "{\"query\":\"a\"}\n";
+    String present = "{\"query\":\"b\",\"country\":\"DE\"}\n";
+    assertThat(readRows(PrintSearches.class, "country=US/a.json", absent + present))
+        .containsExactly("[a, empty]", "[b, [DE]]");
+    String late = absent.repeat(FILLER_ROW_COUNT) + present;
+    assertThatThrownBy(
+            createTester(PrintSearches.class, "country=US/a.json", late).setMaxBadRecords(9)
+                ::runJob)
+        .hasMessageContainingAll("a.json", "country", "directory");
+    assertThat(readRows(PrintSearches.class, "country=DE/a.json", late))
+        .containsOnly("[a, [DE]]", "[b, [DE]]");
+  }
+
+  @Test
+  void decimalCommaAppliesToTheStringsOfJson() {
+    String content = "{\"site\":\"1.5\",\"price\":\"1.250\"}\n{\"site\":\"b\",\"price\":1.250}";
+    JobTester tester = createTester(PrintSales.class, "a.json", content);
+    assertThat(tester.setInputOption(InputOption.DECIMAL_SEPARATOR, "comma").runJob().getRows())
+        .containsExactly("[1.5, 1250]", "[b, 1.250]");
+  }
+
   record Item(Optional<Long> size) {}
 
   record Order(
@@ -474,6 +530,15 @@ class TextContractTest {
         createTester(PrintSales.class, "a.csv", "site,price\na,bad")
             .addInputFile("b.csv", "site,cost\na,1");
     assertThatThrownBy(tester::runJob).hasMessageContainingAll("b.csv", "no column price");
+  }
+
+  @Test
+  void cellWithATrailingZeroIsNoTextBesideAStoredNumber() {
+    JobTester tester = createTester(PrintCampaigns.class, "a.csv", "id,version\n1.0,2.0");
+    tester.addInputFile("b.json", "{\"id\":1.0,\"version\":2.0}");
+    assertThatThrownBy(tester::runJob).hasMessageContainingAll("column version", "two keys");
+    tester.addInputFile("b.json", "{\"id\":1.0,\"version\":\"2.0\"}");
+    assertThat(tester.runJob().getRows()).containsExactly("[1, 2.0]", "[1, 2.0]");
   }
 
   @Test

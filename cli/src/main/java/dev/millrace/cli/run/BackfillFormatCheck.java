@@ -1,0 +1,120 @@
+package dev.millrace.cli.run;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.millrace.engine.format.InputFormat;
+import dev.millrace.engine.format.SplitInput;
+import dev.millrace.engine.format.output.OutputOptions;
+import dev.millrace.engine.program.InputChunk;
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.storage.FileStatus;
+import dev.millrace.storage.InputFile;
+import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.routing.RoutingStorage;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a backfill's options with a file of the partition that it replaces, or else of the last
+ * partition beside it.
+ *
+ * @param isColumnName null if the job's column names are unknown
+ */
+record BackfillFormatCheck(OutputOptions options, @Nullable Predicate<String> isColumnName) {
+  /** Throws IllegalArgumentException, with a message for the user, if the table's files differ. */
+  void checkTable(StoragePath output) {
+    try (Storage storage = new RoutingStorage()) {
+      Optional<FileStatus> part = findPart(storage, output);
+      for (StoragePath path = output;
+          part.isEmpty() && path.isPartition();
+          path = path.getParent()) {
+        part = findPart(storage, path.getParent());
+      }
+      part.ifPresent(file -> checkFile(storage, file));
+    } catch (StorageException | TaskFailure _) {
+      // The client needs no access to the output, and a backfill may replace a damaged file.
+    }
+  }
+
+  private static Optional<FileStatus> findPart(Storage storage, StoragePath directory)
+      throws StorageException {
+    if (!storage.exists(directory)) {
+      return Optional.empty();
+    }
+    List<FileStatus> entries =
+        storage.listDirectory(directory).stream()
+            .sorted(Comparator.comparing(entry -> entry.path().getName()))
+            .toList();
+    for (FileStatus entry : entries.reversed()) {
+      Optional<FileStatus> part =
+          entry.isDirectory() && entry.path().isPartition()
+              ? findPart(storage, entry.path())
+              : Optional.of(entry)
+                  .filter(
+                      file ->
+                          !file.isDirectory()
+                              && file.length() > 0
+                              && file.path().getName().startsWith("part-"));
+      if (part.isPresent()) {
+        return part;
+      }
+    }
+    return Optional.empty();
+  }
+
+  private void checkFile(Storage storage, FileStatus file) {
+    InputFormat format = InputFormat.fromFileName(file.path().getName()).orElse(InputFormat.TSV);
+    if (!format.name().equals(options.format().name())) {
+      throw createError(
+          file, "another format", "pass --output-format " + format.name().toLowerCase(Locale.ROOT));
+    }
+    if (isColumnName == null || (format != InputFormat.TSV && format != InputFormat.CSV)) {
+      return;
+    }
+    List<String> fields = readFirstFields(storage, file, format == InputFormat.CSV ? "," : "\t");
+    if (options.hasHeader() && !fields.isEmpty() && fields.stream().noneMatch(isColumnName)) {
+      throw createError(file, "no header with the job's columns", "omit --output-header");
+    }
+    if (!options.hasHeader() && 2 * fields.stream().filter(isColumnName).count() > fields.size()) {
+      throw createError(file, "a header", "pass --output-header");
+    }
+  }
+
+  private static List<String> readFirstFields(
+      Storage storage, FileStatus status, String delimiter) {
+    var file =
+        new InputFile(
+            status.path(), status.fileId(), status.length(), status.modificationTimeNanos());
+    var firstByte = new InputSplit(List.of(new InputSplit.Range(file, 0, 1)));
+    try (var input =
+        new SplitInput(
+            storage, firstByte, InputFormat.TEXT.addToSettings(new JobSettings(Map.of())))) {
+      InputChunk chunk = input.readChunk();
+      if (chunk == null) {
+        return List.of();
+      }
+      String lines = new String(chunk.bytes(), chunk.start(), chunk.end() - chunk.start(), UTF_8);
+      return List.of(
+          lines
+              .substring(0, lines.indexOf('\n'))
+              .replaceAll("[\"\uFEFF]", "")
+              .split(delimiter, -1));
+    }
+  }
+
+  private static IllegalArgumentException createError(
+      FileStatus file, String difference, String advice) {
+    return new IllegalArgumentException(
+        "--output names a partition of a table whose file %s has %s; %s, or pass --overwrite=all to write other files"
+            .formatted(file.path(), difference, advice));
+  }
+}
