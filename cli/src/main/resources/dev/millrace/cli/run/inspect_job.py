@@ -55,7 +55,7 @@ def list_assigned_values(statements, variable_name):
     return [
         statement.value
         for statement in statements
-        if isinstance(statement, (ast.Assign, ast.AnnAssign))
+        if isinstance(statement, (ast.Assign, ast.AnnAssign, ast.AugAssign))
         for target in getattr(statement, "targets", None) or [statement.target]
         if get_name(target) == variable_name
     ]
@@ -111,20 +111,34 @@ def check_signature(path, function):
         sys.exit(f"{path}:{function.lineno}: write {signature}) or {signature}, context)")
 
 
+def may_import_combine(tree):
+    """Only a star import from the standard library is known to bring no combine."""
+    return any(
+        isinstance(node, ast.ImportFrom)
+        and node.names[0].name == "*"
+        and str(node.module).partition(".")[0] not in getattr(sys, "stdlib_module_names", ())
+        for node in ast.walk(tree)
+    )
+
+
 def main(path):
     with open(path, "rb") as file:
         source = file.read()
     try:
-        statements = ast.parse(source, path).body
+        tree = ast.parse(source, path)
         symbols = symtable.symtable(source, path, "exec").get_symbols()
     except SyntaxError as error:
         sys.exit(f"{path}:{error.lineno or 1}: {error.msg}\n  {(error.text or '').strip()}")
+    statements = tree.body
     for statement in statements:
         if isinstance(statement, ast.FunctionDef) and statement.name in PARAMETERS:
             check_signature(path, statement)
         elif isinstance(statement, ast.ImportFrom) and statement.module == "functools":
-            symbols = [s for s in symbols if s.get_name() != "reduce" or s.is_assigned()]
+            if any((alias.asname or alias.name) == "reduce" for alias in statement.names):
+                symbols = [s for s in symbols if s.get_name() != "reduce" or s.is_assigned()]
     defined = {s.get_name() for s in symbols if s.is_assigned() or s.is_imported()}
+    if may_import_combine(tree):
+        defined.add("combine")
     if "map" not in defined:
         sys.exit(f"{path} must define map(line), which yields (key, value) tuples")
     for variable_name in sorted(defined & COLUMN_FORMS.keys()):

@@ -17,7 +17,7 @@ class PythonJobTest extends LocalRunFixture {
         writeFile(
             "job.py",
             """
-            KEYS = [(), None, False, True, float("-inf"), -2**70 - 1, -2**70, -1.5, 0, 0.5, 9, 10,
+            KEYS = [(), None, float("-inf"), -2**70 - 1, -2**70, -1.5, False, (0,), 0.5, True, 9, 10,
                     2**53, 2**53 + 1, 2**64 - 1, 2**64, "", "a", ("a",), ("a", 9), ("a", 10),
                     ("a", "b"), ("a", "b\\0"), "a\\0", "ab", "é", b"\\0\\xff", b"\\x01"]
 

@@ -12,8 +12,6 @@ import java.util.StringJoiner;
 /** Displays keys that {@code millrace_codec.py} encoded. Long numbers are approximated. */
 final class PythonKeys {
   private static final int NONE = 1;
-  private static final int FALSE = 2;
-  private static final int TRUE = 3;
   private static final int NUMBER = 4;
   private static final int TEXT = 5;
   private static final int BYTES = 6;
@@ -24,6 +22,7 @@ final class PythonKeys {
   private static final int INTEGER_KIND = 1;
   private static final int FLOAT_KIND = 2;
   private static final int REMAINDER_BYTES = 32;
+  private static final double LONG_NUMBER = 0x1p308;
 
   private PythonKeys() {}
 
@@ -33,8 +32,6 @@ final class PythonKeys {
       for (var buffer = ByteBuffer.wrap(key); buffer.hasRemaining(); ) {
         switch (buffer.get()) {
           case NONE -> components.add("None");
-          case FALSE -> components.add("False");
-          case TRUE -> components.add("True");
           case NUMBER -> components.add(readNumber(buffer));
           case TEXT, BYTES -> components.add(readText(key, buffer));
           case DATE ->
@@ -59,7 +56,9 @@ final class PythonKeys {
     double nearest = Double.longBitsToDouble(bits < 0 ? bits ^ Long.MIN_VALUE : ~bits);
     int kind = buffer.get();
     if (kind != INTEGER_KIND && kind != FLOAT_KIND) {
-      buffer.get(new byte[REMAINDER_BYTES]);
+      long length =
+          Math.abs(nearest) < LONG_NUMBER ? REMAINDER_BYTES : buffer.getLong() ^ Long.MIN_VALUE;
+      buffer.position((int) Math.min(buffer.limit(), buffer.position() + Math.abs(length)));
     }
     return kind == INTEGER_KIND && Math.abs(nearest) < 0x1p63
         ? Long.toString((long) nearest)

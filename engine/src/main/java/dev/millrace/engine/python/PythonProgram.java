@@ -43,6 +43,9 @@ public final class PythonProgram implements JobProgram {
           "millrace_codec.py",
           "millrace_context.py",
           "millrace_csv.py",
+          "millrace_hash.py",
+          "millrace_loader.py",
+          "millrace_pickle.py",
           "millrace_rows.py");
 
   private final JobSettings settings;
@@ -181,14 +184,17 @@ public final class PythonProgram implements JobProgram {
 
   private PipeProtocol.Producer produceMapInput(TaskContext context, InputSource input) {
     var writer = new FrameWriter(parameters.getValues());
-    List<Field> columns =
-        settings
-            .getValue(LOGGED_COLUMNS)
-            .map(Field::parseFields)
-            .orElseGet(() -> settings.getInputColumns(0));
+    List<Field> columns = listInputColumns();
     return columns.isEmpty()
         ? writer.produceLines(context, input)
         : writer.produceRows(context, input, columns);
+  }
+
+  private List<Field> listInputColumns() {
+    return settings
+        .getValue(LOGGED_COLUMNS)
+        .map(Field::parseFields)
+        .orElseGet(() -> settings.getInputColumns(0));
   }
 
   private void runPhase(
@@ -221,6 +227,8 @@ public final class PythonProgram implements JobProgram {
         getJobFile(),
         phase,
         Long.toString(context.getBadRecords().getMaxCount()),
+        Boolean.toString(hasCombiner()),
+        Field.formatFields(listInputColumns()),
         settings.getValue(OUTPUT_COLUMNS).orElse(""));
   }
 

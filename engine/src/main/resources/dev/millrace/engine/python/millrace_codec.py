@@ -1,18 +1,23 @@
 """Encodes keys so that byte order is key order, and formats keys and values as text."""
 
 import datetime
+import enum
+import functools
 import json
 import math
 import numbers
 import struct
 import sys
+import types
 
 # A key is a sequence of components. Each starts with a tag, which orders the types.
-_NONE, _FALSE, _TRUE, _NUMBER, _TEXT, _BYTES = (bytes([tag]) for tag in range(1, 7))
+_NONE, _NUMBER, _TEXT, _BYTES = (bytes([tag]) for tag in (1, 4, 5, 6))
 _DATE, _NAIVE_TIME, _UTC_TIME = (bytes([tag]) for tag in range(7, 10))
 # A number is its nearest double, then one of these. The outer two precede an exact remainder.
 _BELOW, _INTEGER, _FLOAT, _ABOVE = (bytes([kind]) for kind in range(4))
 _REMAINDER_BYTES = 32
+# From this magnitude on, a remainder may need more bytes, and follows its signed length.
+_LONG_NUMBER = 2.0**308
 _SIGN_BIT = 1 << 63
 _ALL_BITS = (1 << 64) - 1
 # Ends a tuple of fewer than two components, which would otherwise decode as a scalar.
@@ -29,17 +34,22 @@ class NormalizedKey(bytes):
     """The encoding of a key that decode_key cannot restore, such as 1.0, which is encoded as 1."""
 
 
+class UnsupportedKeyError(TypeError):
+    """A key's class cannot be shuffled, which is a fault of the job and not of a record."""
+
+
 def encode_key(key):
-    if isinstance(key, tuple):
+    if type(key) is tuple:
         if len(key) < 2:
             return _join_components([*map(_encode_component, key), _SHORT_TUPLE])
-        try:  # The usual case, strings without NUL, takes one join.
-            text = "\0\5".join(key)
-            if text.count("\0") == len(key) - 1:
-                return f"\5{text}\0".encode()
-        except TypeError:
-            pass
-        return _join_components([*map(_encode_component, key)])
+        for component in key:
+            if type(component) is not str or "\0" in component:
+                return _join_components([*map(_encode_component, key)])
+        text = "\0\5".join(key)  # The usual case takes one join.
+        return f"\5{text}\0".encode()
+    if isinstance(key, tuple):
+        _check_equality(type(key))
+        return NormalizedKey(encode_key(tuple(key)))
     return _encode_component(key)
 
 
@@ -49,34 +59,55 @@ def _join_components(components):
 
 
 def _encode_component(component):
-    if isinstance(component, str):
+    component_type = type(component)
+    if component_type is str:
         return _TEXT + component.encode().replace(b"\0", b"\0\xff") + b"\0"
-    if isinstance(component, bool):
-        return _TRUE if component else _FALSE
-    if isinstance(component, (int, float)):
+    if component_type is int or component_type is float:
         return _encode_number(component)
-    if isinstance(component, bytes):
+    if component_type is bytes:
         return _BYTES + component.replace(b"\0", b"\0\xff") + b"\0"
     if component is None:
         return _NONE
+    if isinstance(component, (str, int, float, bytes)):
+        _check_equality(component_type)
+        return NormalizedKey(_encode_component(_convert_to_base_type(component)))
     if isinstance(component, datetime.datetime):
         return _encode_time(component)
     if isinstance(component, datetime.date):
-        return _DATE + component.toordinal().to_bytes(4, "big")
+        encoded = _DATE + component.toordinal().to_bytes(4, "big")
+        return encoded if component_type is datetime.date else NormalizedKey(encoded)
     if isinstance(component, getattr(sys.modules.get("decimal"), "Decimal", ())):
         return NormalizedKey(_encode_decimal(component))
     if is_numpy_scalar(component):
-        return _encode_component(convert_numpy_scalar(component))
+        return NormalizedKey(_encode_component(convert_numpy_scalar(component)))
     raise TypeError(
         "a key must be a str, int, float, Decimal, bool, bytes, date, datetime, None "
         f"or a flat tuple of these, not {type(component).__name__}"
     )
 
 
+@functools.lru_cache
+def _check_equality(key_type):
+    if isinstance(key_type.__eq__, types.FunctionType):
+        raise UnsupportedKeyError(f"a key's class must not define __eq__, as {key_type.__name__} does")
+
+
+def _convert_to_base_type(item):
+    """Converts an instance of a subclass without calling the methods that it overrides."""
+    if isinstance(item, str):
+        return str.__str__(item)
+    if isinstance(item, int):
+        return int.__int__(item)
+    return float.__add__(item, -0.0) if isinstance(item, float) else bytes(memoryview(item))
+
+
 def _encode_number(number):
     if number != number:
         raise ValueError("a key must not be NaN")
-    nearest = number + 0.0  # Also turns -0.0 into 0.0.
+    try:
+        nearest = number + 0.0  # Also turns -0.0 into 0.0.
+    except OverflowError:
+        nearest = sys.float_info.max if number > 0 else -sys.float_info.max
     bits = int.from_bytes(_DOUBLE.pack(nearest), "big")
     prefix = _NUMBER + (bits ^ (_ALL_BITS if nearest < 0 else _SIGN_BIT)).to_bytes(8, "big")
     if isinstance(number, float):
@@ -85,7 +116,15 @@ def _encode_number(number):
     if remainder == 0:
         return prefix + _INTEGER
     kind = _BELOW if remainder < 0 else _ABOVE
-    return prefix + kind + remainder.to_bytes(_REMAINDER_BYTES, "big", signed=True)
+    return prefix + kind + _encode_remainder(remainder, nearest)
+
+
+def _encode_remainder(remainder, nearest):
+    if abs(nearest) < _LONG_NUMBER:
+        return remainder.to_bytes(_REMAINDER_BYTES, "big", signed=True)
+    length = remainder.bit_length() // 8 + 1
+    prefix = (_SIGN_BIT + (-length if remainder < 0 else length)).to_bytes(8, "big")
+    return prefix + remainder.to_bytes(length, "big", signed=True)
 
 
 def _encode_decimal(number):
@@ -100,7 +139,7 @@ def _encode_decimal(number):
     if not fraction:
         return _encode_number(floor)
     kind = _BELOW if number < number.from_float(nearest) else _ABOVE
-    remainder = (floor - math.floor(nearest)).to_bytes(_REMAINDER_BYTES, "big", signed=True)
+    remainder = _encode_remainder(floor - math.floor(nearest), nearest)
     scale = -number.as_tuple().exponent
     digits = (b"%0*d" % (scale, fraction * 10**scale // denominator)).rstrip(b"0")
     return _encode_number(nearest)[:-1] + kind + remainder + b"\xff" + digits + b"\0"
@@ -112,7 +151,7 @@ def _encode_time(time):
     tag = _NAIVE_TIME if time.utcoffset() is None else _UTC_TIME
     encoded = tag + ((time - _TIME_ORIGINS[tag]) // _MICROSECOND + _SIGN_BIT).to_bytes(8, "big")
     is_restored = type(time) is datetime.datetime and time.tzinfo is _TIME_ORIGINS[tag].tzinfo
-    return encoded if is_restored else NormalizedKey(encoded)
+    return encoded if is_restored and not time.fold else NormalizedKey(encoded)
 
 
 def decode_key(data):
@@ -141,7 +180,7 @@ def decode_key(data):
             epoch_micros = int.from_bytes(data[index : index + 8], "big") - _SIGN_BIT
             component, index = _TIME_ORIGINS[tag] + epoch_micros * _MICROSECOND, index + 8
         else:
-            component = None if tag == _NONE else tag == _TRUE
+            component = None
         components.append(component)
     return components[0] if len(components) == 1 else tuple(components)
 
@@ -157,6 +196,9 @@ def _decode_number(data, index):
     if kind == _INTEGER:
         return int(nearest), index
     end = index + _REMAINDER_BYTES
+    if abs(nearest) >= _LONG_NUMBER:
+        index += 8
+        end = index + abs(int.from_bytes(data[index - 8 : index], "big") - _SIGN_BIT)
     return int(nearest) + int.from_bytes(data[index:end], "big", signed=True), end
 
 
@@ -192,6 +234,8 @@ def _format_column(item):
         return ""
     if isinstance(item, (bool, list, dict)):
         return _JSON_ENCODER.encode(item)
+    if isinstance(item, enum.Enum) and isinstance(item, (str, int, float)):
+        return str(_convert_to_base_type(item))
     if isinstance(item, (str, numbers.Number)):
         return str(item)
     if isinstance(item, bytes):

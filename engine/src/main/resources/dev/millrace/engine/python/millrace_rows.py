@@ -1,8 +1,9 @@
 """Checks rows against OUTPUT_COLUMNS, and encodes their values for DeclaredRows.java."""
 
 import json
+import re
 from datetime import date, datetime, timedelta, timezone
-from decimal import Decimal
+from decimal import Context, Decimal
 
 from millrace_codec import convert_numpy_scalar, is_numpy_scalar
 
@@ -25,6 +26,18 @@ def _format_decimal(value):
     if not Decimal(value).is_finite():
         raise ValueError("it is not finite")
     return str(Decimal(value))
+
+
+def _create_decimal_formatter(precision, scale):
+    context, unit = Context(prec=precision, traps=[]), Decimal((0, (1,), -scale))
+
+    def format_value(value):
+        text = _format_decimal(value)
+        if context.quantize(value, unit) != value:
+            raise ValueError(f"it is a number that DECIMAL({precision}, {scale}) cannot hold exactly")
+        return text
+
+    return format_value
 
 
 def _format_instant(value):
@@ -53,11 +66,37 @@ _KINDS = {
 }
 
 
+_KINDS_BY_TYPE_NAME = {types[0].__name__: kind for kind, (types, _) in _KINDS.items()}
+
+
+def matches_declarations(columns, absent_names, declarations):
+    """Returns whether a loaded job's INPUT_COLUMNS or OUTPUT_COLUMNS has the declared columns."""
+    types = columns if isinstance(columns, dict) else dict.fromkeys(columns, object)
+    lines = [_format_declaration(*column, absent_names) for column in types.items()]
+    return lines == list(dict.fromkeys(declarations.splitlines()))
+
+
+def _format_declaration(name, column_type, absent_names):
+    optionality = "required"
+    if hasattr(column_type, "__args__"):
+        column_type = column_type.__args__[0]
+        optionality = "may_be_absent" if name in absent_names else "optional"
+    column_type = getattr(column_type, "__forward_arg__", column_type)
+    if isinstance(column_type, str):
+        kind = ",".join(["DECIMAL", *re.findall(r"0*(\d+)", column_type)])
+    else:
+        kind = _KINDS_BY_TYPE_NAME.get(getattr(column_type, "__name__", None), "ANY")
+    return f"{kind} {optionality} {name}"
+
+
 class _Column:
     def __init__(self, declaration):
         kind, optionality, self.name = declaration.split(" ", 2)
         self.is_optional = optionality == "optional"
-        self.types, self.format_value = _KINDS[kind.split(",")[0]]
+        kind, *digit_counts = kind.split(",")
+        self.types, self.format_value = _KINDS[kind]
+        if digit_counts:
+            self.format_value = _create_decimal_formatter(*map(int, digit_counts))
 
     def encode_value(self, value):
         try:

@@ -1,16 +1,20 @@
 """Runs one task of a Python job.
 
-Usage: millrace_runner.py JOB_FILE PHASE MAX_BAD_RECORDS OUTPUT_COLUMNS [FRAME_FILE]
+Usage: millrace_runner.py JOB_FILE PHASE MAX_BAD_RECORDS HAS_COMBINE INPUT_COLUMNS OUTPUT_COLUMNS
+    [FRAME_FILE]
 
 Both directions carry frames: a type byte, a part count, each part's length and the parts, with
 32-bit little-endian integers. FrameType.java lists the types. With FRAME_FILE, the input comes from
 that file, the output is discarded and an exception opens the debugger.
 """
 
+from millrace_hash import pin_none_hash
+
+pin_none_hash()  # It must precede the other imports.
+
 import collections
 import csv
 import errno
-import importlib.util
 import io
 import itertools
 import operator
@@ -20,14 +24,15 @@ import struct
 import sys
 import types
 
-from millrace_codec import decode_key, encode_key, format_row
+from millrace_codec import UnsupportedKeyError, decode_key, encode_key, format_row
 from millrace_context import Context, Parameters, Values
 from millrace_csv import FileLayout
+from millrace_loader import check_declarations, load_module
+from millrace_pickle import pickle_value
 
 FRAME_HEADER = struct.Struct("<cI")
 RECORD_BOUNDS = struct.Struct("<II")
 PARTS_PER_FRAME = 512
-PICKLE_PROTOCOL = 3  # Fixed, so that the shuffled bytes do not depend on the interpreter's default.
 KEY_SUFFIX_END = b"K"  # A pickle ends with a period.
 BLANK_ROW = False  # In place of the text of a row that is a record unless map raises.
 RUNTIME_DIRECTORY = os.path.dirname(os.path.abspath(__file__))
@@ -47,6 +52,10 @@ MAX_CAUSE_COUNT = 16
 
 class TaskFailure(Exception):
     """Ends the task. The message summarizes the exception's cause."""
+
+
+class UnwritableRowError(Exception):
+    """The output cannot hold a row that map yielded. Unlike a bad record, it is never skipped."""
 
 
 class Task:
@@ -101,11 +110,13 @@ class Task:
             self.write_frame(b"K", [struct.pack("<q", tab_count), quoted_key, columns])
         return (row,)
 
-    def run_phase(self, job_file, phase, output_columns):
+    def run_phase(self, job_file, phase, has_combine, input_columns, output_columns):
         function_name = "map" if phase == "map-only" else phase
         try:
             module = load_module(job_file)
-            function = self.bind_context(getattr(module, function_name))
+            check_declarations(module, has_combine, input_columns, output_columns)
+            is_absent = phase == "combine" and vars(module).get("combine") is None
+            function = None if is_absent else self.bind_context(getattr(module, function_name))
         except Exception as error:
             raise TaskFailure(f"Cannot load {job_file}") from error
         self.commit_counts()
@@ -118,6 +129,8 @@ class Task:
         if function_name == "map":
             for frame in self.frames:
                 (self.map_rows if len(frame) == 3 else self.map_lines)(function, *frame)
+        elif function is None:
+            self.copy_groups()
         else:
             self.reduce_groups(function, phase)
         self.flush_output()
@@ -137,9 +150,20 @@ class Task:
         original = function
         while hasattr(original, "__wrapped__"):
             original = original.__wrapped__
-        code = original.__code__
-        if code.co_varnames[: code.co_argcount][-1:] != ("context",):
+        code = getattr(original, "__code__", None)
+        if code and code.co_varnames[: code.co_argcount][-1:] == ("context",):
+            is_keyword_only = False
+        elif code and not code.co_kwonlyargcount:
             return function
+        else:
+            import inspect  # Deferred: it is slow to import.
+
+            parameters = inspect.signature(function).parameters
+            if "context" not in parameters:
+                return function
+            is_keyword_only = parameters["context"].kind is inspect.Parameter.KEYWORD_ONLY
+        if is_keyword_only:
+            return lambda *arguments: function(*arguments, context=self.context)
         return lambda *arguments: function(*arguments, self.context)
 
     def commit_counts(self):
@@ -177,7 +201,7 @@ class Task:
     def map_records(self, function, records):
         """Each record is an offset, its text, and None, a dict of columns or an error message."""
         context, output = self.context, self.output
-        append, dumps = output.append, pickle.dumps
+        append = output.append
         encode_row = self.encode_row
         for offset, line, row in records:
             committed_length = len(output)
@@ -191,10 +215,15 @@ class Task:
                     if not isinstance(pair, tuple) or len(pair) != 2:
                         raise TypeError(f"map must yield (key, value) tuples, not {pair!r:.200}")
                     if encode_row:
-                        output += encode_row(*pair)
+                        try:
+                            output += encode_row(*pair)
+                        except Exception as error:
+                            if self.may_skip(line):
+                                collections.deque(pairs, 0)  # map may still reject the record.
+                            raise UnwritableRowError from error
                     else:
                         append(key := encode_key(pair[0]))
-                        append(dumps(pair[1], PICKLE_PROTOCOL))
+                        append(pickle_value(pair[1]))
                         if type(key) is not bytes:
                             output[-1] += create_key_suffix(pair[0])
                     if len(output) >= PARTS_PER_FRAME and not self.may_skip(line):
@@ -214,6 +243,13 @@ class Task:
         self.context.pending_counts.clear()
         if is_resource_error(error):
             raise TaskFailure(f"map failed in {self.uri.decode()} at offset {offset}") from error
+        if isinstance(error, UnwritableRowError):
+            error = error.__cause__
+            if line is not BLANK_ROW:
+                location = f"{self.uri.decode()} at offset {offset}"
+                raise TaskFailure(f"Cannot write a row of the record in {location}") from error
+        if isinstance(error, UnsupportedKeyError):
+            raise TaskFailure("Cannot shuffle a key") from error
         # A MemoryError may not recur in another attempt.
         is_fatal = isinstance(error, MemoryError) or not self.may_skip(line)
         if line is BLANK_ROW and not is_fatal:
@@ -227,6 +263,13 @@ class Task:
         reason = describe_error(error).encode(errors="replace")
         self.write_frame(b"B", [self.uri, struct.pack("<q", offset), line, reason])
 
+    def copy_groups(self):
+        """Replaces a combine that the client could not rule out, as after a star import."""
+        for encoded_key, *values in self.frames:
+            for value in values:
+                self.output += encoded_key, value
+            self.flush_output()
+
     def reduce_groups(self, function, phase):
         get_values = operator.itemgetter(slice(1, None))
         for encoded_key, frames in itertools.groupby(self.frames, operator.itemgetter(0)):
@@ -237,8 +280,7 @@ class Task:
             try:
                 for result in to_results(function(key, Values(values))):
                     if phase == "combine":
-                        value = pickle.dumps(result, PICKLE_PROTOCOL)
-                        self.output += encoded_key, value + key_suffix
+                        self.output += encoded_key, pickle_value(result) + key_suffix
                     else:
                         self.output += self.encode_row(key, result)
                     if len(self.output) >= PARTS_PER_FRAME:
@@ -249,7 +291,12 @@ class Task:
 
 def create_key_suffix(key):
     """A NormalizedKey's original follows each value, where pickle.loads ignores it."""
-    return pickle.dumps(key, PICKLE_PROTOCOL) + KEY_SUFFIX_END
+    try:
+        return pickle_value(key) + KEY_SUFFIX_END
+    except (AttributeError, pickle.PicklingError, TypeError) as error:
+        raise UnsupportedKeyError(
+            f"{error}; define a key's class at the top level, under its own name"
+        ) from error
 
 
 def restore_key(encoded_key, first_value):
@@ -260,14 +307,6 @@ def restore_key(encoded_key, first_value):
     pickle.load(pickles)
     suffix = pickles.read()
     return pickle.loads(suffix), suffix
-
-
-def load_module(job_file):
-    """Names the module after no file, so that a job called json.py can import json."""
-    specification = importlib.util.spec_from_file_location("job", job_file)
-    module = sys.modules["job"] = importlib.util.module_from_spec(specification)
-    specification.loader.exec_module(module)
-    return module
 
 
 def to_results(returned):
@@ -312,15 +351,14 @@ def open_pipes():
     return source, sink
 
 
-def main(job_file, phase, max_bad_records, output_columns, frame_file=None):
+def main(job_file, phase, max_bad_records, has_combine, input_columns, output_columns, frame_file=None):
     csv.field_size_limit(sys.maxsize)
-    sys.path.append(os.getcwd())
     source, sink = (open(frame_file, "rb"), open(os.devnull, "wb")) if frame_file else open_pipes()
     with source, sink:
         task = Task(source, sink)
         task.remaining_bad_records = int(max_bad_records)
         try:
-            task.run_phase(job_file, phase, output_columns)
+            task.run_phase(job_file, phase, has_combine == "true", input_columns, output_columns)
             task.write_frame(b"D", [])
         except TaskFailure as failure:
             cause = failure.__cause__

@@ -1,0 +1,266 @@
+package dev.millrace.cli.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A Python job means what it means in plain Python, or fails. */
+class PythonSemanticsTest extends LocalRunFixture {
+  private static final String SUM = "def reduce(key, values): return sum(values)\n";
+
+  @BeforeEach
+  void writeOneLine() throws IOException {
+    writeInput("a", "x\n");
+  }
+
+  @Test
+  void foldOfRepeatedHourSurvivesInKeysAndValues() throws IOException {
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            from datetime import datetime, timedelta, tzinfo
+
+            class Eastern(tzinfo):
+                def utcoffset(self, time): return timedelta(hours=-4 - time.fold)
+
+            def map(line):
+                for zone in None, Eastern():
+                    time = datetime(2027, 11, 7, 1, tzinfo=zone, fold=1)
+                    yield time, time
+
+            def combine(key, times): return list(times)
+            def reduce(key, times): return key.fold, next(times).fold
+            """);
+    assertThat(computeParts(job))
+        .containsExactly("2027-11-07T01:00:00\t1\t1\n2027-11-07T01:00:00-05:00\t1\t1\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[Kind.CLICK, 'click', 'a', Kind.VIEW]",
+        "[('c1', Kind.CLICK), ('c1', 'click'), ('c1', 'view'), ('c1', Kind.VIEW)]",
+        "[Rate('c1', 5), ('c1', 5), Rate('c1', Level.HIGH)]",
+        "[Rate('c1', 'a'), Rate('c0', 'b')]",
+        "[True, 1, 0, False, 1.0, Level.HIGH, 7, -1]",
+        "[sign * (2**bits + step) for sign in (1, -1) for bits in (307, 308, 512, 1024, 2000)"
+            + " for step in (0, 1, -1, 128, -129, 2**300, -2**300, 2**(bits - 54))]"
+      })
+  void reduceGetsTheKeysOfADict(String keys) throws IOException {
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            import collections, enum
+            Kind = enum.Enum("Kind", {"CLICK": "click", "VIEW": "view"}, type=str)
+            Level = enum.IntEnum("Level", {"HIGH": 7})
+            Rate = collections.namedtuple("Rate", "campaign price")
+            KEYS = %s
+            expected = {}
+            for index, key in enumerate(KEYS):
+                expected.setdefault(key, []).append(index)
+            expected = sorted(expected.items())
+
+            def map(line): return [(key, index) for index, key in enumerate(KEYS)]
+
+            def reduce(key, indexes):
+                assert repr((key, list(indexes))) == repr(expected.pop(0))
+                return None if expected else "complete"
+            """
+                .formatted(keys));
+    assertThat(computeParts(job)).singleElement().asString().endsWith("\tcomplete\n");
+  }
+
+  @Test
+  void enumIsWrittenAsItsValue() throws IOException {
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            import enum
+            Kind = enum.Enum("Kind", {"CLICK": "click"}, type=str)
+            Level = enum.Enum("Level", {"HIGH": 7}, type=int)
+            def map(line): yield (Kind.CLICK, Level.HIGH, True), 1
+            """
+                + SUM);
+    assertThat(computeParts(job))
+        .containsExactly("click\t7\ttrue\t1\n")
+        .isEqualTo(computeParts(job, "--reducers=0"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          type("Key", (str,), {"__eq__": lambda a, b: True}) | must not define __eq__
+          type("Other", (str,), {})                          | under its own name
+          """)
+  void unsupportedKeyClassIsNotABadRecord(String keyClass, String expected) throws IOException {
+    Path job = writeFile("job.py", "Key = " + keyClass + "\ndef map(line): yield Key(), 1\n" + SUM);
+    assertThat(captureError(1, job, "--max-bad-records=5")).contains(expected);
+  }
+
+  @Test
+  void shippedModulePrecedesInstalledOneButJobFileDoesNot() throws IOException {
+    Path job =
+        writeFile(
+            "shlex.py",
+            """
+            import colorsys, shlex
+            def map(line): yield shlex.quote(line), colorsys.RATE
+            """);
+    Path module = writeFile("colorsys.py", "RATE = 120\n");
+    assertThat(computeParts(job, "--file", module, "--reducers=0")).containsExactly("x\t120\n");
+    assertThat(captureError(1, job, "--file", writeFile("csv.py", ""), "--reducers=0"))
+        .contains("shipped module csv", "rename it");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"combine, 1", "other, 2"})
+  void starImportMayBringCombine(String functionName, int valueCount) throws IOException {
+    Path module = writeFile("shared.py", "def " + functionName + "(key, values): return 5\n");
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            from shared import *
+            def map(line): return [(1.0, 2), (1, 3)]
+            def reduce(key, values):
+                values = list(values)
+                return len(values), sum(values)
+            """);
+    assertThat(computeParts(job, "--file", module)).containsExactly("1.0\t" + valueCount + "\t5\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          2 | INPUT_COLUMNS  | INPUT_COLUMNS = ["a"]; INPUT_COLUMNS += ["b"]
+          1 | INPUT_COLUMNS  | INPUT_COLUMNS = ["a"]; INPUT_COLUMNS.append("b")
+          1 | INPUT_COLUMNS  | INPUT_COLUMNS = {"a": str}; INPUT_COLUMNS["a"] = int
+          1 | MAY_BE_ABSENT  | INPUT_COLUMNS = {"a": Optional[str]}; MAY_BE_ABSENT = []; MAY_BE_ABSENT.append("a")
+          1 | OUTPUT_COLUMNS | globals().update(OUTPUT_COLUMNS={"a": int, "b": int})
+          1 | combine        | globals().update(combine=lambda key, values: 1)
+          """)
+  void declarationThatOnlyRunningRevealsFails(int exitCode, String expected, String statements)
+      throws IOException {
+    writeInput("a", "a,b\n1,2\n");
+    Path job =
+        writeFile(
+            "job.py",
+            "from typing import Optional\n" + statements + "\ndef map(row): yield 1, 1\n" + SUM);
+    assertThat(captureError(exitCode, job, "--input-format=csv")).contains(expected);
+  }
+
+  @Test
+  void hashOfNoneIsTheSameInEveryProcess() throws IOException {
+    writeInput("a", "x\nx\nx\n");
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            import sys
+            assert "site" in sys.modules and not sys.flags.no_site
+            def map(line): yield hash((line, None)), 1
+            """
+                + SUM);
+    assertThat(computeParts(job, "--split-size=2", "--reducers=1"))
+        .singleElement()
+        .asString()
+        .matches("-?\\d+\t3\n");
+  }
+
+  @Test
+  void unwritableRowFailsUnlessMapRejectsItsRecord() throws IOException {
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            OUTPUT_COLUMNS = {"campaign": str, "cost": int}
+            def map(line):
+                yield line, 2.5
+                assert line == "x"
+            """);
+    Object[] arguments = List.of(job, "--reducers=0", "--max-bad-records=5").toArray();
+    assertThat(captureError(1, arguments)).contains("at offset 0", "cannot hold 2.5");
+
+    writeInput("a", "y\n");
+    assertThat(runJob(arguments).stdout()).contains("1 bad record");
+  }
+
+  @Test
+  void decimalDigitsAreEnforcedInTextOutput() throws IOException {
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            from decimal import Decimal
+            OUTPUT_COLUMNS = {"cost": "decimal(4, 2)"}
+            def map(line): yield None, Decimal(line)
+            """);
+    for (String number : List.of("100", "1.005")) {
+      writeInput("a", number + "\n");
+      assertThat(captureError(1, job, "--reducers=0")).contains("DECIMAL(4, 2) cannot hold");
+    }
+    writeInput("a", "-99.99\n");
+    assertThat(computeParts(job, "--reducers=0")).containsExactly("-99.99\n");
+  }
+
+  @Test
+  void anyCallableIsAFunction() throws IOException {
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            import functools
+            def parse(line, weight, context): yield line, weight * int(context.parameters["rate"])
+            class Total:
+                def __call__(self, key, values, context): return sum(values), context.parameters["rate"]
+            map, reduce = functools.partial(parse, weight=2), Total()
+            """);
+    assertThat(computeParts(job, "--param=rate=3")).containsExactly("x\t6\t3\n");
+  }
+
+  @Test
+  void keywordOnlyContextIsPassed() throws IOException {
+    Path job = writeFile("job.py", "def map(line, *, context=None): yield line, context.parameters['rate']\n");
+    assertThat(computeParts(job, "--param=rate=3", "--reducers=0")).containsExactly("x\t3\n");
+  }
+
+  @Test
+  void similarOutputColumnsKeepTheirNames() throws IOException {
+    Path job = writeFile("job.py", "OUTPUT_COLUMNS = {'id': str, '_id': int}\ndef map(line): yield line, 1\n");
+    assertThat(computeParts(job, "--output-header", "--reducers=0")).containsExactly("id\t_id\nx\t1\n");
+  }
+
+  @Test
+  void setOfIdentityHashedElementsIsShuffledInOneOrder() throws IOException {
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            unpickled_names = []
+            class Tag:
+                def __init__(self, name): self.name = name
+                def __setstate__(self, state): unpickled_names.append(state["name"])
+
+            def map(line): yield line, [{(1, Tag(name)) for name in "qwertyuiop"}]
+
+            def reduce(key, values):
+                list(values)
+                return "".join(unpickled_names)
+            """);
+    assertThat(computeParts(job)).containsExactly("x\teiopqrtuwy\n");
+  }
+}

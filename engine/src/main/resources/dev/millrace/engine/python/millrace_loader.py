@@ -1,0 +1,52 @@
+"""Imports a job's file, and checks it against what the client found without running it."""
+
+import importlib.util
+import os
+import sys
+from importlib.machinery import PathFinder
+
+
+class _JobNameFinder:
+    """Lets a job called json.py import the installed json."""
+
+    def __init__(self, job_name, job_directory):
+        self.job_name = job_name
+        self.job_directory = job_directory
+
+    def find_spec(self, name, path=None, target=None):
+        if name != self.job_name:
+            return None
+        return PathFinder.find_spec(name, [item for item in sys.path if item != self.job_directory])
+
+
+def load_module(job_file):
+    """Imports job_file as "job". Shipped modules precede installed ones, as beside a script."""
+    job_name, directory = os.path.splitext(job_file)[0], os.getcwd()
+    shipped_names = {name.partition(".")[0] for name in os.listdir()} - {job_name}
+    for name in sorted(shipped_names & {"job", *sys.modules}):
+        if getattr(PathFinder.find_spec(name, [directory]), "origin", None):
+            raise ImportError(f"the shipped module {name} has the name of a loaded one; rename it")
+    sys.path.insert(0, directory)
+    sys.meta_path.insert(0, _JobNameFinder(job_name, directory))
+    specification = importlib.util.spec_from_file_location("job", job_file)
+    module = sys.modules["job"] = importlib.util.module_from_spec(specification)
+    specification.loader.exec_module(module)
+    return module
+
+
+def check_declarations(module, has_combine, input_columns, output_columns):
+    """Raises ValueError if running the file gave other declarations than reading it."""
+    if not has_combine and callable(vars(module).get("combine")):
+        raise ValueError("define or import combine by name, at the top level of the file")
+    for name, declarations in ("INPUT_COLUMNS", input_columns), ("OUTPUT_COLUMNS", output_columns):
+        columns = vars(module).get(name) or ()
+        if columns or declarations:
+            from millrace_rows import matches_declarations  # Deferred: it imports decimal.
+
+            absent_names = vars(module).get("MAY_BE_ABSENT", ()) if name == "INPUT_COLUMNS" else ()
+            if not matches_declarations(columns, absent_names, declarations):
+                raise ValueError(
+                    f"{name} differs from the literal in the file, which the client reads without "
+                    "running it; assign it once, and neither import nor modify it"
+                    + (" or MAY_BE_ABSENT" if absent_names else "")
+                )

@@ -1,0 +1,16 @@
+# The order of a set with None differed between runs
+
+Found by a model testing job programs. Before Python 3.12, a cluster committed other bytes than `--sequential`.
+
+**Cause.** `hash(None)` is the address of `None`, which `PYTHONHASHSEED` does not fix.
+
+**Fix.** On CPython 3.8 to 3.11 the runner starts again with `-S`, replaces the hash slot of `NoneType` through `ctypes` after checking its content,
+and then imports `site`. The address remains the hash without `ctypes`, inside a launcher that runs the script in its own process, and in a streaming
+job's own interpreter.
+
+**Rejected.** Replacing the slot in the running interpreter corrupts tables that already hold `None`. A search for such tables took 20 ms, and found
+one in `typing`, which a `.pth` file had imported. Turning off address randomization would weaken every task.
+
+**Test.** `PythonSemanticsTest.hashOfNoneIsTheSameInEveryProcess`.
+
+**Cost.** A second interpreter start for each process on those versions, where `sys.flags` becomes a `namedtuple`. Not timed.
