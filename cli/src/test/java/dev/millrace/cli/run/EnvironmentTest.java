@@ -58,6 +58,9 @@ class EnvironmentTest extends LocalRunFixture {
       value = {
         "echo text >data.tar | true | Cannot unpack data.tar",
         "seq 99999 >a; tar cz a >whole; head -c 9000 whole >data.tar | true | Cannot unpack data.tar",
+        "echo rate=100 >a; python3 -c 'import zipfile; zipfile.ZipFile(\"whole\", \"w\").write(\"a\")'; sed s/rate=1/rate=9/ whole >data.tar | true | wrong CRC-32",
+        "touch rates; tar c rates >whole; sed s/rates/dates/ whole >data.tar | true | wrong checksum",
+        "touch a; tar -c -b 2000 -f whole a; gzip whole; head -c -8 whole.gz >data.tar; printf 12345678 >>data.tar | true | Cannot unpack data.tar",
         "touch a; mkdir sub; cd sub; tar cPf ../data.tar ../a | true | outside the archive's directory",
         "touch a; tar cf data.tar a | rm -r $PWD | working directory was deleted",
         "touch a; tar cf data.tar a | rm data.tar/a | data.tar/a, which tasks share, was deleted"

@@ -1,5 +1,7 @@
 package dev.millrace.cli.run;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -99,5 +101,48 @@ class StreamingJobTest extends LocalRunFixture {
     writeInput("a", "a\n");
     assertThat(captureError(1, "--mapper", "absent.py"))
         .contains("absent.py", "status 127", "not found");
+  }
+
+  @Test
+  void combinerMayCopyALineWithTooFewTabs() throws IOException {
+    writeInput("a", "c1\tUS\t5\nc2\t\t7\nc2\n");
+    assertThat(computeParts("--combiner=cat", "--key-fields=2"))
+        .containsExactly("c1\tUS\t5\nc2\t\nc2\t\t7\n");
+  }
+
+  @Test
+  void sortMayStartWithAFieldOutsideTheOutputKey() throws IOException {
+    writeInput("a", "a\t5\tx\nb\t70\ty\nc\t5\tz\n");
+    assertThat(computeParts("--key-fields=2", "--partition-fields=1", "--sort=-k2,2nr -k1,1"))
+        .containsExactly("b\t70\ty\na\t5\tx\nc\t5\tz\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ''             | 10:1 10:2 10:3 | 9:1 9:2
+          -r             | 9:2 9:1        | 10:3 10:2 10:1
+          -n             | 9:1 9:2        | 10:1 10:2 10:3
+          -k1,1 -k2,2nr  | 10:3 10:2 10:1 | 9:2 9:1
+          """)
+  void totalOrderKeepsGroupsWhole(String sort, String firstPart, String secondPart)
+      throws IOException {
+    writeInput("a", "9\t2\n10\t2\n9\t1\n10\t1\n10\t3\n");
+    assertThat(
+            computeParts(
+                "--key-fields=2", "--partition-fields=1", "--total-order", "--reducers=2", "--sort=" + sort))
+        .map(part -> part.replace("\t\n", " ").replace('\t', ':').strip())
+        .containsExactly(firstPart, secondPart);
+  }
+
+  @Test
+  void totalOrderThatInterleavesGroupsIsRefused() throws IOException {
+    writeInput("a", "a\t1\n");
+    assertThat(
+            captureError(
+                1, "--key-fields=2", "--partition-fields=1", "--total-order", "--reducers=2", "--sort=-k2,2"))
+        .contains("--total-order");
   }
 }

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.IntConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -18,18 +17,32 @@ final class ErrorStreamReader {
   /** Precedes the exit status that supervisor.sh reports. */
   static final String EXIT_MARKER = "reporter:millrace-exit-status:";
 
-  private static final Pattern EXIT = Pattern.compile(EXIT_MARKER + "(\\d{1,3})");
+  private static final Pattern EXIT = Pattern.compile(EXIT_MARKER + "(\\d{1,3}) (\\d{1,10})");
   private static final String COUNTER_PREFIX = "reporter:counter:";
   private static final String REPORTER_PREFIX = "reporter:";
   private static final int MAX_TAIL_LINES = 20;
   private static final int MAX_TAIL_LINE_LENGTH = 300;
 
+  /** Unterminated progress output, such as dots or a line that ends with a CR. */
+  private static final Pattern PROGRESS_TEXT = Pattern.compile("(?s)(.*\r)?[^\\p{L}'\"\r]*");
+
+  /** The start of a line of {@code set -x}. */
+  private static final Pattern SHELL_TRACE = Pattern.compile("\\+.* ");
+
+  private static final Pattern FINAL_COUNTER =
+      Pattern.compile(COUNTER_PREFIX + "[^,]*,[^,]*,\\s*[-+]?\\d+\\s*$");
+
+  /** Receives what supervisor.sh reports. */
+  interface ExitListener {
+    void handleExit(int status, long processGroupId);
+  }
+
   private final TaskContext context;
-  private final IntConsumer exitListener;
+  private final ExitListener exitListener;
   private final Deque<String> tail = new ArrayDeque<>();
   private final StringBuilder logText = new StringBuilder();
 
-  ErrorStreamReader(TaskContext context, IntConsumer exitListener) {
+  ErrorStreamReader(TaskContext context, ExitListener exitListener) {
     this.context = context;
     this.exitListener = exitListener;
   }
@@ -46,13 +59,15 @@ final class ErrorStreamReader {
         start = end + 1;
       }
       if (limit - start == buffer.length) {
-        handleLine(new String(buffer, UTF_8));
-        start = limit;
+        start = limit / 2; // The rest may end with a part of a counter.
+        handleLine(new String(buffer, 0, start, UTF_8));
       }
       limit -= start;
       System.arraycopy(buffer, start, buffer, 0, limit);
       flushLog();
     }
+    handleLine(new String(buffer, 0, limit, UTF_8));
+    flushLog();
   }
 
   /** Returns the last log lines, each indented after a line break. */
@@ -61,6 +76,21 @@ final class ErrorStreamReader {
   }
 
   private void handleLine(String line) {
+    int counterStart = line.indexOf(COUNTER_PREFIX);
+    if (counterStart > 0) {
+      String prefix = line.substring(0, counterStart);
+      if (PROGRESS_TEXT.matcher(prefix).matches()) {
+        handleLine(prefix);
+        handleLine(line.substring(counterStart));
+        return;
+      }
+      if (!SHELL_TRACE.matcher(prefix).lookingAt() && FINAL_COUNTER.matcher(line).find()) {
+        throw new TaskFailure(
+            TaskFailure.Kind.USER_CODE,
+            "The stderr line \"%.200s\" is malformed: %s must start a line"
+                .formatted(line, COUNTER_PREFIX));
+      }
+    }
     if (line.startsWith(REPORTER_PREFIX)) {
       context.reportProgress();
       if (line.startsWith(COUNTER_PREFIX)) {
@@ -70,7 +100,7 @@ final class ErrorStreamReader {
       Matcher exit = EXIT.matcher(line);
       if (exit.matches()) {
         flushLog();
-        exitListener.accept(Integer.parseInt(exit.group(1)));
+        exitListener.handleExit(Integer.parseInt(exit.group(1)), Long.parseLong(exit.group(2)));
         return;
       }
     }

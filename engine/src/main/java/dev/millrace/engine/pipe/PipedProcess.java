@@ -1,5 +1,9 @@
 package dev.millrace.engine.pipe;
 
+import java.util.Optional;
+import java.util.ArrayList;
+import java.nio.file.Path;
+import java.nio.file.Files;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -28,12 +32,14 @@ final class PipedProcess implements AutoCloseable {
 
   private record InputBlockFree(ByteBlock block) implements Event {}
 
-  private record InputClosed(boolean broken) implements Event {}
-
   @SuppressWarnings("ArrayRecordComponent") // Events are never compared.
   private record OutputRead(byte[] bytes, int length) implements Event {}
 
-  private record Exited(int status) implements Event {}
+  private record Exited(int status, long processGroupId) implements Event {}
+
+  private record ErrorsClosed() implements Event {}
+
+  private record InputDrained(int byteCount) implements Event {}
 
   private record HelperFailed(Throwable cause) implements Event {}
 
@@ -51,21 +57,22 @@ final class PipedProcess implements AutoCloseable {
   private final List<Thread> helpers;
   private long inputBytes;
   private boolean inputEnded;
-  private boolean inputClosed;
-  private boolean inputBroken;
+  private boolean inputDrained;
   private boolean outputClosed;
+  private boolean errorsClosed;
+  private long processGroupId;
   private int exitStatus = NOT_EXITED;
 
   PipedProcess(Process supervisor, String description, TaskContext context) {
     this.supervisor = supervisor;
     this.description = description;
     this.context = context;
-    errors = new ErrorStreamReader(context, status -> events.add(new Exited(status)));
+    errors = new ErrorStreamReader(context, (status, groupId) -> events.add(new Exited(status, groupId)));
     helpers =
-        List.of(
+        new ArrayList<>(List.of(
             createHelper("stdin", this::writeInput),
             createHelper("stdout", this::readOutput),
-            createHelper("stderr", this::readErrors));
+            createHelper("stderr", this::readErrors)));
   }
 
   /** Returns when the command has succeeded and its input and output are complete. */
@@ -75,14 +82,21 @@ final class PipedProcess implements AutoCloseable {
       freeOutputBuffers.add(new byte[ByteBlock.TARGET_BYTES]);
     }
     helpers.forEach(Thread::start);
-    while (exitStatus == NOT_EXITED || !inputClosed || !outputClosed) {
-      handleEvent(takeEvent(), producer, consumer);
+    while (exitStatus == NOT_EXITED || !outputClosed) {
+      handleEvent(takeEvent().orElseThrow(() -> createTimeoutFailure("stdout")), producer, consumer);
     }
-    // Whether input that fits in the pipe was read cannot be known, so timing must not decide it.
-    if (inputBroken && inputBytes >= ByteBlock.TARGET_BYTES) {
-      throw createFailure(
-          "exited before it had read all of its input; if that is intended, end the command with"
-              + " '&& cat >/dev/null'");
+    // A filter of stderr may still hold counters. A daemon that only inherited stderr holds none.
+    while (!errorsClosed) {
+      Optional<Event> event = takeEvent();
+      if (event.isEmpty() && ProcessGroups.hasPipeReader(processGroupId)) {
+        throw createTimeoutFailure("stderr");
+      }
+      handleEvent(event.orElseGet(ErrorsClosed::new), producer, consumer);
+    }
+    helpers.add(createHelper("unread-stdin", this::drainInput));
+    helpers.getLast().start();
+    while (!inputDrained) {
+      takeEvent().ifPresent(event -> handleEvent(event, producer, consumer));
     }
     consumer.finishOutput();
   }
@@ -112,16 +126,23 @@ final class PipedProcess implements AutoCloseable {
       Event event, PipeProtocol.Producer producer, PipeProtocol.Consumer consumer) {
     switch (event) {
       case InputBlockFree(ByteBlock block) -> sendBlock(producer, block);
-      case InputClosed(boolean broken) -> {
-        inputClosed = true;
-        inputBroken = broken;
+      case InputDrained(int byteCount) -> {
+        checkUnreadInput(byteCount);
+        inputDrained = true;
+      }
+      case ErrorsClosed() -> {
+        if (exitStatus == NOT_EXITED) {
+          throw createFailure("was killed");
+        }
+        errorsClosed = true;
       }
       case OutputRead(byte[] bytes, int length) -> {
         consumer.consumeBytes(bytes, length);
         outputClosed = length < bytes.length;
         freeOutputBuffers.add(bytes);
       }
-      case Exited(int status) -> {
+      case Exited(int status, long groupId) -> {
+        processGroupId = groupId;
         exitStatus = status;
         if (status != 0) {
           throw createFailure("exited with status " + status);
@@ -130,6 +151,15 @@ final class PipedProcess implements AutoCloseable {
       case HelperFailed(TaskFailure failure) -> throw failure;
       case HelperFailed(Error error) -> throw error;
       case HelperFailed(Throwable cause) -> throw createFailure("broke its pipes: " + cause);
+    }
+  }
+
+  /** A command that reads nothing may use a small input only to start its task. */
+  private void checkUnreadInput(int byteCount) {
+    if (byteCount > 0 && (byteCount < inputBytes || inputBytes >= ByteBlock.TARGET_BYTES)) {
+      throw createFailure(
+          "exited before it had read all of its input; if that is intended, end the command with"
+              + " '&& cat >/dev/null'");
     }
   }
 
@@ -144,14 +174,14 @@ final class PipedProcess implements AutoCloseable {
     }
   }
 
-  /** Counts idle polls instead of reading a clock, so that a paused process does not time out. */
-  private Event takeEvent() {
+  /** Returns nothing if the command has exited and the timeout passes. Counts idle polls instead of reading a clock, so that a paused process does not time out. */
+  private Optional<Event> takeEvent() {
     for (int idleMillis = 0; idleMillis < OUTPUT_CLOSE_TIMEOUT_SECONDS * 1000; ) {
       context.checkCancelled();
       try {
         Event event = events.poll(POLL_MILLIS, MILLISECONDS);
         if (event != null) {
-          return event;
+          return Optional.of(event);
         }
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
@@ -159,14 +189,17 @@ final class PipedProcess implements AutoCloseable {
       }
       idleMillis += exitStatus == NOT_EXITED ? 0 : POLL_MILLIS;
     }
-    throw createFailure(
-        "exited, but left a background process that still holds its stdin or stdout after "
+    return Optional.empty();
+  }
+
+  private TaskFailure createTimeoutFailure(String streamName) {
+    return createFailure(
+        "exited, but left a background process that still holds its " + streamName + " after "
             + OUTPUT_CLOSE_TIMEOUT_SECONDS
             + " s; wait for that process, or redirect its streams");
   }
 
   private void writeInput() throws InterruptedException {
-    boolean broken = false;
     try (OutputStream input = supervisor.getOutputStream()) {
       for (ByteBlock block = filledInputBlocks.take();
           block.getLength() > 0;
@@ -175,9 +208,16 @@ final class PipedProcess implements AutoCloseable {
         events.add(new InputBlockFree(block));
       }
     } catch (IOException _) {
-      broken = true;
+      throw createFailure("was killed"); // The supervisor never closes the pipe.
     }
-    events.add(new InputClosed(broken));
+  }
+
+  /** Counts the input that the command has left, up to one block. */
+  private void drainInput() throws IOException {
+    try (InputStream input = Files.newInputStream(Path.of("/proc/" + supervisor.pid() + "/fd/0"))) {
+      byte[] buffer = new byte[ByteBlock.TARGET_BYTES];
+      events.add(new InputDrained(input.readNBytes(buffer, 0, buffer.length)));
+    }
   }
 
   /** Posts full buffers, and one that is not full at the end of the stream. */
@@ -200,7 +240,7 @@ final class PipedProcess implements AutoCloseable {
     try (InputStream stream = supervisor.getErrorStream()) {
       errors.readLines(stream);
     }
-    throw createFailure("was killed");
+    events.add(new ErrorsClosed());
   }
 
   private Thread createHelper(String streamName, PipeLoop loop) {

@@ -1,5 +1,7 @@
 package dev.millrace.engine.pipe;
 
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CRC32;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
 import java.io.BufferedInputStream;
@@ -126,19 +128,33 @@ final class UnpackedArchive {
       for (ZipArchiveEntry entry : Collections.list(zip.getEntries())) {
         Path path = createParent(entry.getName(), entry.isDirectory());
         if (entry.isUnixSymlink()) {
+          try (var content = new CheckedInputStream(zip.getInputStream(entry), new CRC32())) {
+            verifyChecksum(entry, content);
+          }
           linkTargetsByPath.put(path, Path.of(zip.getUnixSymlink(entry)));
         } else if (!entry.isDirectory()) {
-          try (InputStream content = zip.getInputStream(entry)) {
+          try (var content = new CheckedInputStream(zip.getInputStream(entry), new CRC32())) {
             writeFile(path, content, entry.getUnixMode(), entry.getLastModifiedTime());
+            verifyChecksum(entry, content);
           }
         }
       }
     }
   }
 
+  private void verifyChecksum(ZipArchiveEntry entry, CheckedInputStream content) throws IOException {
+    copyContent(content, OutputStream.nullOutputStream());
+    if (content.getChecksum().getValue() != entry.getCrc()) {
+      throw new IOException("the entry " + entry.getName() + " has a wrong CRC-32");
+    }
+  }
+
   private void addTarEntries(InputStream input) throws IOException {
-    try (var tar = new TarArchiveInputStream(decompress(input), "UTF-8")) {
+    try (InputStream content = decompress(input); var tar = new TarArchiveInputStream(content, "UTF-8")) {
       for (TarArchiveEntry entry; (entry = tar.getNextEntry()) != null; ) {
+        if (!entry.isCheckSumOK()) {
+          throw new IOException("the header of " + entry.getName() + " has a wrong checksum");
+        }
         Path path = createParent(entry.getName(), entry.isDirectory());
         if (entry.isSymbolicLink()) {
           linkTargetsByPath.put(path, Path.of(entry.getLinkName()));
@@ -148,6 +164,7 @@ final class UnpackedArchive {
           writeFile(path, tar, entry.getMode(), entry.getLastModifiedTime());
         }
       }
+      copyContent(content, OutputStream.nullOutputStream()); // Reaches the compressor's checksum.
     }
   }
 
@@ -191,22 +208,26 @@ final class UnpackedArchive {
       throw new IOException(directory.relativize(path) + " is both a file and a directory");
     }
     try (OutputStream output = Uncheck.get(() -> Files.newOutputStream(path))) {
-      for (int count; (count = content.read(buffer)) >= 0; ) {
-        totalBytes += count;
-        if (totalBytes > MAX_TOTAL_BYTES) {
-          throw new IOException("its files exceed " + MAX_TOTAL_BYTES + " bytes");
-        }
-        int length = count;
-        Uncheck.run(() -> output.write(buffer, 0, length));
-        context.checkCancelled();
-        context.reportProgress();
-      }
+      copyContent(content, output);
     }
     Files.setPosixFilePermissions(
         path,
         PosixFilePermissions.fromString(
             (mode & OWNER_EXECUTE_BIT) == 0 ? "rw-------" : "rwx------"));
     recordState(Files.setLastModifiedTime(path, modificationTime));
+  }
+
+  private void copyContent(InputStream content, OutputStream output) throws IOException {
+    for (int count; (count = content.read(buffer)) >= 0; ) {
+      totalBytes += count;
+      if (totalBytes > MAX_TOTAL_BYTES) {
+        throw new IOException("its files exceed " + MAX_TOTAL_BYTES + " bytes");
+      }
+      int length = count;
+      Uncheck.run(() -> output.write(buffer, 0, length));
+      context.checkCancelled();
+      context.reportProgress();
+    }
   }
 
   private void recordState(Path path) {

@@ -10,9 +10,16 @@ final class ReducerInput implements PipeProtocol.Producer {
   private final SortedRecords input;
   private final Consumer<SortedRecords> keyListener;
   private final ByteBlock linePrefix = new ByteBlock();
+  private final KeyFields shortKey;
   private boolean hasKey;
 
-  ReducerInput(SortedRecords input, Consumer<SortedRecords> keyListener) {
+  /**
+   * Creates a producer.
+   *
+   * @param keyFieldCount a key with fewer fields gets no tab, which would add a field to it
+   */
+  ReducerInput(SortedRecords input, int keyFieldCount, Consumer<SortedRecords> keyListener) {
+    shortKey = new KeyFields('\t', keyFieldCount - 1);
     this.input = input;
     this.keyListener = keyListener;
     advanceKey();
@@ -44,7 +51,9 @@ final class ReducerInput implements PipeProtocol.Producer {
       int start = SortOrder.findTextStart(input.getKeyBytes(), input.getKeyOffset(), end);
       linePrefix.clear();
       linePrefix.appendBytes(input.getKeyBytes(), start, end);
-      linePrefix.appendByte('\t');
+      if (shortKey.findKeyEnd(input.getKeyBytes(), start, end) < end) {
+ linePrefix.appendByte('\t');
+}
     }
   }
 }

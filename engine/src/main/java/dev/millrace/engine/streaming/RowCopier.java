@@ -26,7 +26,7 @@ final class RowCopier extends LineConsumer {
     String outputSeparator = settings.outputSeparator();
     this.key = settings.outputKey();
     this.separator = outputSeparator == null ? null : outputSeparator.getBytes(UTF_8);
-    this.order = settings.sortOrder();
+    this.order = settings.sortOrder().restrictToKey(key);
     this.sorted = sorted;
     this.sink = sink;
   }

@@ -86,17 +86,75 @@ public final class SortOrder {
       sortKey.appendBytes(bytes, start, end);
     }
     for (Criterion criterion : criteria) {
-      int fieldEnd = criterion.throughLast().findKeyEnd(bytes, start, end);
-      int fieldStart = Math.min(fieldEnd, criterion.preceding().findKeyEnd(bytes, start, end) + 1);
-      int encodedStart = sortKey.getLength();
-      if (criterion.flags().contains("n")) {
-        appendNumber(bytes, fieldStart, fieldEnd, sortKey);
-      } else {
-        appendText(bytes, fieldStart, fieldEnd, sortKey);
+      appendCriterion(criterion, bytes, start, end, sortKey);
+    }
+  }
+
+  /** Returns the order that this one implies for the leading fields {@code key}. */
+  SortOrder restrictToKey(KeyFields key) {
+    var order = new SortOrder(separator, options);
+    for (Criterion criterion : criteria) {
+      order.criteria.add(criterion);
+      if (key.separator() == separator && !isWithinKey(criterion, key)) {
+        break; // Later criteria apply only if fields outside the key are equal.
       }
-      if (criterion.flags().contains("r")) {
-        invertBytes(sortKey, encodedStart);
+    }
+    return order;
+  }
+
+  /** Returns whether the order starts with a field of {@code group}. */
+  boolean startsWithGroup(KeyFields group) {
+    return isByteOrder()
+        || (group.separator() == separator && criteria.getFirst().preceding().count() < group.count());
+  }
+
+  /** Returns the length of a prefix of a shuffled key that divides no group as a range boundary. */
+  int measureGroupPrefix(byte[] key, KeyFields group) {
+    int start = findTextStart(key, 0, key.length);
+    int end = group.findKeyEnd(key, start, key.length);
+    if (isByteOrder()) {
+      return measureText(key, start, end, group.separator());
+    }
+    var prefix = new ByteBlock();
+    for (Criterion criterion : criteria) {
+      if (!isWithinKey(criterion, group)) {
+        int fieldStart = criterion.preceding().findKeyEnd(key, start, end) + 1;
+        return prefix.getLength()
+            + (criterion.flags().contains("n") ? 0 : measureText(key, fieldStart, end, separator));
       }
+      appendCriterion(criterion, key, start, end, prefix);
+    }
+    return prefix.getLength();
+  }
+
+  /** Stops at a byte below {@code separator}, which sorts between two keys of a shorter group. */
+  private static int measureText(byte[] bytes, int start, int end, char separator) {
+    int index = start;
+    while (index < end && Byte.toUnsignedInt(bytes[index]) >= separator) {
+      index++;
+    }
+    return index - start;
+  }
+
+  /** A number ends at a tab, so it depends only on its first field. */
+  private boolean isWithinKey(Criterion criterion, KeyFields key) {
+    return criterion.flags().contains("n") && separator == '\t'
+        ? criterion.preceding().count() < key.count()
+        : criterion.throughLast().count() <= key.count();
+  }
+
+  private static void appendCriterion(
+      Criterion criterion, byte[] bytes, int start, int end, ByteBlock sortKey) {
+    int fieldEnd = criterion.throughLast().findKeyEnd(bytes, start, end);
+    int fieldStart = Math.min(fieldEnd, criterion.preceding().findKeyEnd(bytes, start, end) + 1);
+    int encodedStart = sortKey.getLength();
+    if (criterion.flags().contains("n")) {
+      appendNumber(bytes, fieldStart, fieldEnd, sortKey);
+    } else {
+      appendText(bytes, fieldStart, fieldEnd, sortKey);
+    }
+    if (criterion.flags().contains("r")) {
+      invertBytes(sortKey, encodedStart);
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.millrace.engine.streaming;
 
+import java.util.Locale;
+import java.util.function.ToIntFunction;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.engine.pipe.CombinerOutput;
@@ -74,7 +77,7 @@ public final class StreamingProgram implements JobProgram {
           context,
           "combiner",
           Objects.requireNonNull(settings.combiner()),
-          new ReducerInput(input, checkedOutput::addSentKey),
+          new ReducerInput(input, key.count(), checkedOutput::addSentKey),
           new RecordParser(
               key, key, settings.sortOrder(), context.getPartitionCount(), checkedOutput));
     }
@@ -86,8 +89,16 @@ public final class StreamingProgram implements JobProgram {
         context,
         "reducer",
         settings.reducer(),
-        new ReducerInput(input, _ -> {}),
+        new ReducerInput(input, 1, _ -> {}),
         new RowCopier(settings, !settings.unsortedOutput(), output));
+  }
+
+  @Override
+  public Optional<ToIntFunction<byte[]>> findGroupLengthFunction() {
+    KeyFields group = settings.partitionKey();
+    return !group.equals(settings.mapKey()) && settings.sortOrder().startsWithGroup(group)
+        ? Optional.of(key -> settings.sortOrder().measureGroupPrefix(key, group))
+        : Optional.empty();
   }
 
   @Override
@@ -168,7 +179,7 @@ public final class StreamingProgram implements JobProgram {
     parameters.forEach(
         (name, value) ->
             environment.put(hasMode(Mode.HADOOP) ? name : toVariableName(name), value));
-    String taskId = "0_0000_%s_%06d".formatted(isMapTask ? "m" : "r", context.getTaskIndex());
+    String taskId = String.format(Locale.ROOT, "0_0000_%s_%06d", isMapTask ? "m" : "r", context.getTaskIndex());
     putVariable(environment, "mapreduce_task_id", "mapred_tip_id", "task_" + taskId);
     putVariable(
         environment, "mapreduce_task_attempt_id", "mapred_task_id", "attempt_" + taskId + "_0");

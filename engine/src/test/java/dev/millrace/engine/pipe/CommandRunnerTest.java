@@ -131,6 +131,80 @@ class CommandRunnerTest {
     assertThat(output.finished).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(cd . && %s | cat)",
+        "directory=$(pwd); ( (%s | cat) ) 2>/dev/null",
+        "(%s | cat) | cat",
+        "{ %s | cat; } | cat",
+        "parse() { %s | cat; }; parse",
+        "set -eu; parse() { %s | cat; }; parse | cat"
+      })
+  void failureEarlyInANestedPipelineFails(String command) {
+    assertThatThrownBy(() -> runCommand(command.formatted("sh -c 'cat; exit 3'")))
+        .hasMessageContaining("status 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(yes 0 | head -n 1)",
+        "count=$(false | wc -l) && echo $count",
+        "count() { (false | wc -l); }; echo $(count)",
+        "cat <(false | wc -l)",
+        "(false | wc -l; true)",
+        "(false | wc -l; exit 0)",
+        "count() { false | wc -l; return 0; }; count",
+        "(if false | false; then :; fi); echo 0",
+        "echo 'count() { (false | wc -l); }' >library; . ./library; count",
+        "(false | true; echo ${PIPESTATUS[1]})",
+        ": 0; (echo $_ | cat)"
+      })
+  void nestedPipelineKeepsItsMeaning(String command) {
+    remainingLineCount = 0;
+    runCommand(command);
+    assertThat(output.bytes.toString(UTF_8)).isEqualTo("0\n");
+    assertThat(log.toString(UTF_8)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{ %s; } 2> >(exec >&2; sleep 0.3; cat)",
+        "(sleep 0.3; %s) >/dev/null &",
+        "printf .. >&2; %s",
+        "printf '10 rows\\r' >&2; %s",
+        "printf %%65530s . >&2; %s",
+        "set -x; %s",
+        "echo '  \"reporter:counter:g,n,1\"' >&2; %s"
+      })
+  void counterIsCountedExactlyOnce(String command) {
+    remainingLineCount = 0;
+    runCommand(command.formatted("echo reporter:counter:g,n,1 >&2"));
+    assertThat(context.getCounters().getTotals()).isEqualTo(Map.of("g.n", 1L));
+  }
+
+  @Test
+  void counterAfterWordsIsAmbiguous() {
+    assertThatThrownBy(() -> runCommand("cat; echo sending reporter:counter:g,n,1 >&2"))
+        .hasMessageContaining("malformed");
+  }
+
+  @Test
+  void stderrFilterThatDoesNotEndFails() {
+    assertThatThrownBy(() -> runCommand("cat 2> >(exec >&2; sleep 1000; cat)"))
+        .hasMessageContainingAll("background process", "stderr");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 1_000_000})
+  void commandThatLeavesItsLastLineUnreadFails(int lineCount) {
+    remainingLineCount = lineCount;
+    assertThatThrownBy(() -> runCommand("head -c " + (2 * lineCount - 2)))
+        .hasMessageContaining("read all of its input");
+  }
+
   @Test
   void inputFailureIsNotAnEndOfInput() {
     var failure = new TaskFailure(TaskFailure.Kind.STORAGE_UNAVAILABLE, "unreachable");
