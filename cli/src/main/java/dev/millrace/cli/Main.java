@@ -1,5 +1,6 @@
 package dev.millrace.cli;
 
+import dev.millrace.cli.support.ExitGuard;
 import dev.millrace.cli.admin.DrainCommand;
 import dev.millrace.cli.admin.TokenCommand;
 import dev.millrace.cli.admin.UiCommand;
@@ -50,7 +51,14 @@ public final class Main {
     System.exit(
         isWorker
             ? WorkerCommand.runWorker(List.of(arguments).subList(1, arguments.length))
-            : runCommand(arguments));
+            : runGuardedCommand(arguments));
+  }
+
+  private static int runGuardedCommand(String[] arguments) {
+    boolean runsJobCode = arguments.length > 0 && arguments[0].equals("run");
+    try (var _ = runsJobCode ? ExitGuard.installHook() : null) {
+      return runCommand(arguments);
+    }
   }
 
   /** Runs a client command in this process, and returns its exit code. */

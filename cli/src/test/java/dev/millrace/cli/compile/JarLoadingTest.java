@@ -1,5 +1,8 @@
 package dev.millrace.cli.compile;
 
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.Locale;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -66,7 +69,11 @@ class JarLoadingTest {
   }
 
   static Map<String, Long> runTask(JobProgram program, Path directory) {
-    var context = new TaskContext(0, 1, directory);
+    return runTask(program, directory, 0);
+  }
+
+  static Map<String, Long> runTask(JobProgram program, Path directory, int taskIndex) {
+    var context = new TaskContext(taskIndex, 1, directory);
     var chunks =
         new ArrayDeque<>(
             List.of(
@@ -179,6 +186,9 @@ class JarLoadingTest {
         "static final List<Long> STATE = new ArrayList<>(); static class Plugin { static final boolean ADDED = STATE.add(0L); } | STATE.size() + (Plugin.ADDED ? 1 : 0) | 1",
         "static { TimeZone.setDefault(TimeZone.getTimeZone(\"GMT+1\")); } | TimeZone.getDefault().getRawOffset() | 3600000",
         "static { Locale.setDefault(Locale.GERMANY); } | Locale.getDefault().toString().length() | 5",
+        "static final java.time.format.DateTimeFormatterBuilder STATE = new java.time.format.DateTimeFormatterBuilder(); | STATE.appendLiteral(\"x\").toFormatter().format(java.time.LocalDate.EPOCH).length() | 1",
+        "static long count; static class Holder { static final long VALUE = ++count; } long read() { long sum = Holder.VALUE + count; count = 0; return sum; } | read() | 2",
+        "static class Holder { static final long VALUE = Long.parseLong(\"x\"); } long read() { try { return Holder.VALUE; } catch (ExceptionInInitializerError e) { return 1; } } | read() | 1",
         "; | System.setProperty(\"seen\", \"\") == null ? 1 : 2 | 1"
       })
   void eachTaskStartsWithInitialStaticState(String members, String expression, long expected)
@@ -205,6 +215,93 @@ class JarLoadingTest {
                 evaluateInTasks(
                     members, "List.of(getClass(), " + expression + ").get(0).hashCode()")))
         .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "static long state; | state = value; | state",
+        "static final long[] STATE = {0}; | STATE[0] = value; | STATE[0]",
+        "static long state; | state = value; | state + (state = 0)",
+        "; | if (value == 0) System.clearProperty(\"state\"); else System.setProperty(\"state\", \"\" + value); | Long.getLong(\"state\")",
+        "; | Locale.setDefault(Locale.of(\"x\".repeat((int) value))); | Locale.getDefault().toString().length()"
+      })
+  void lazyInitializerSeesStateThatItsTaskRestores(
+      String members, String assignment, String expression) throws Exception {
+    compileJar(
+        """
+        %s void assign(long value) { %s } static class Holder { static final long VALUE = %s; }
+        public void setUp(JobContext context) { assign(context.getTaskIndex()); }
+        public void tearDown() { assign(0); }
+        """
+            .formatted(members, assignment, expression),
+        "output.getCounter(\"value\").add(Holder.VALUE);");
+    try (JobProgram program = loadProgram(Map.of())) {
+      for (int taskIndex = 1; taskIndex <= 3; taskIndex++) {
+        assertThat(runTask(program, directory, taskIndex)).containsEntry("value", (long) taskIndex);
+      }
+    }
+  }
+
+  @Test
+  void localeOfAJobReachesNeitherTheEngineNorTheNextJob() throws Exception {
+    compileJar(
+        """
+        static class Holder { static final String NAME = Locale.getDefault().toString(); }
+        public void setUp(JobContext context) { Locale.setDefault(Locale.of(context.getParameter("language"))); }
+        """,
+        "output.getCounter(\"length\").add(Holder.NAME.length());");
+    assertThat(runJob(Map.of("language", "ar"))).containsEntry("length", 2L);
+    assertThat(Locale.getDefault()).isEqualTo(Locale.ROOT);
+    assertThat(runJob(Map.of("language", "fil"))).containsEntry("length", 3L);
+  }
+
+  @Test
+  void methodThatRewritingWouldOverflowStillLoads() throws Exception {
+    String cases =
+        IntStream.range(0, 860)
+            .mapToObj(index -> "case \"c" + index + "\" -> " + index + ";")
+            .collect(Collectors.joining());
+    String members =
+        """
+        long concatenate() {
+          long digits = 0;
+          for (String code : Set.of("c3", "c1", "c7", "c4", "c9", "c2")) {
+            int digit = switch (code) { %s default -> -1; };
+            digits = 10 * digits + digit;
+          }
+          return digits;
+        }
+        """;
+    assertThat(evaluateInTasks(members.formatted(cases), "concatenate()")).containsOnly(317492L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Map.of(1, 2, 3, 4)", "Set.of(1, 2)", "Map.of(1, 2, 3, 4).keySet()"})
+  void immutableCollectionHasAClassOfTheJdk(String collection) throws Exception {
+    String loadedClass = "Class.forName(" + collection + ".getClass().getName())";
+    assertThat(evaluateInTasks("", loadedClass + ".getClassLoader() == null ? 1 : 2")).containsOnly(1L);
+  }
+
+  @Test
+  void methodReferencesHaveTheFixedOrders() throws Exception {
+    String members =
+        """
+        interface Factory extends java.util.function.Function<String[], Set<String>>, java.io.Serializable {}
+        long concatenate() throws Exception {
+          List<String> names = Optional.of(String.class).map(Class::getMethods).stream()
+              .flatMap(Arrays::stream).map(java.lang.reflect.Method::getName).toList();
+          if (!names.equals(names.stream().sorted().toList())) return -1;
+          Factory factory = Set::of;
+          var bytes = new java.io.ByteArrayOutputStream();
+          new java.io.ObjectOutputStream(bytes).writeObject(factory);
+          var copy = (Factory) new java.io.ObjectInputStream(new java.io.ByteArrayInputStream(bytes.toByteArray())).readObject();
+          String[] digits = "317492".split("");
+          return Long.parseLong(String.join("", factory.apply(digits)) + String.join("", copy.apply(digits)));
+        }
+        """;
+    assertThat(evaluateInTasks(members, "concatenate()")).containsOnly(317492317492L);
   }
 
   @Test

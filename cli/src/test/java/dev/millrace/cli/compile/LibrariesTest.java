@@ -1,5 +1,6 @@
 package dev.millrace.cli.compile;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,7 +59,7 @@ class LibrariesTest {
     List<Long> values = new ArrayList<>();
     try (JobProgram program = new ProgramLoader().loadProgram(settings, Map.of(), directory)) {
       for (int taskIndex = 0; taskIndex < 3; taskIndex++) {
-        values.add(JarLoadingTest.runTask(program, directory).get("value"));
+        values.add(JarLoadingTest.runTask(program, directory, taskIndex).get("value"));
       }
     }
     return values;
@@ -89,6 +90,64 @@ class LibrariesTest {
         JOB.formatted(
             "static long count; " + jobMembers, "100 * org.other.Library.call(this) + ++count");
     assertThat(runTasks(job, library)).containsExactly(first, second, third);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Class.forName(NAME, true, Thread.currentThread().getContextClassLoader())",
+        "job.getClass().getClassLoader().loadClass(NAME)",
+        "java.util.ServiceLoader.load(Cloneable.class).findFirst().get().getClass()"
+      })
+  void libraryThatFindsAnOwnClassByNameIsReloaded(String lookup) throws Exception {
+    Path library =
+        compileLibrary(
+            """
+            package org.other;
+            public class Library {
+              static final String NAME = "com.acme.jobs.Count$Plugin";
+              static Class<?> type;
+              public static Class<?> findClass(Object job) throws Exception { return type == null ? type = %s : type; }
+            }
+            """
+                .formatted(lookup));
+    try (FileSystem entries = FileSystems.newFileSystem(library)) {
+      Path services = Files.createDirectories(entries.getPath("META-INF/services"));
+      Files.writeString(services.resolve("java.lang.Cloneable"), "com.acme.jobs.Count$Plugin # a.b\n");
+    }
+    String job =
+        JOB.formatted(
+            "static long count; public static class Plugin implements Cloneable {}",
+            "Plugin.class == org.other.Library.findClass(this) ? ++count : -1");
+    assertThat(runTasks(job, library)).containsOnly(1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'if (count > 0) throw new IllegalStateException();', 2, 2, 2", "'', 2, 2, 3"})
+  void libraryIsReloadedOnlyIfItRefusesARepeatedLazyInitializer(
+      String check, long first, long second, long third) throws Exception {
+    Path library =
+        compileLibrary(
+            "package org.other; public class Library { static long count; public static long register() { %s return ++count; } }"
+                .formatted(check));
+    String job =
+        JOB.formatted(
+            "static class Holder { static long value = org.other.Library.register(); }",
+            "++Holder.value");
+    assertThat(runTasks(job, library)).containsExactly(first, second, third);
+  }
+
+  @Test
+  void lazyInitializerSeesWhatItsTaskStoredInALibrary() throws Exception {
+    Path library =
+        compileLibrary("package org.other; public class Library { public static long value; }");
+    String members =
+        """
+        static long readValue() { return org.other.Library.value; }
+        static class Holder { static final long VALUE = readValue(); }
+        public void setUp(JobContext context) { org.other.Library.value = context.getTaskIndex() + 1; }
+        """;
+    assertThat(runTasks(JOB.formatted(members, "Holder.VALUE"), library)).containsExactly(1L, 2L, 3L);
   }
 
   @Test

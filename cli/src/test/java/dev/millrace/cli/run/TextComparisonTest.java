@@ -41,6 +41,11 @@ class TextComparisonTest extends LocalRunFixture {
       strings = {
         "Set.of(List.of(\"c1\", 1)).contains(List.of(text, 1))",
         "java.util.function.Predicate.isEqual(\"c1\").test(text)",
+        "Set.of(new Pair<>(\"c1\", 1), new Pair<>(\"c3\", 1)).contains(new Pair<>(text, 1))",
+        "new Pair<>(1, List.of(new Pair<>(text, 2))).equals(new Pair<>(1, List.of(new Pair<>(\"c1\", 2))))",
+        "new HashMap<>(Map.of(\"c1\", true)) { public Boolean get(Object key) { return getOrDefault(key, false); } }.get(text)",
+        "new java.util.concurrent.ConcurrentHashMap<>(Map.of(\"c1\", true)) { public Boolean get(Object key) { return super.get(key) != null; } }.get(text)",
+        "new HashSet<>(Set.of(\"c1\")) { public boolean contains(Object key) { return super.contains(key); } public Iterator<String> iterator() { throw new Error(); } }.contains(text)",
         "text.equals(Objects.<Object>requireNonNull(\"c1\"))",
         "Objects.equals(Objects.<Object>requireNonNull(\"c1\"), text)",
         "Collections.disjoint(List.of(text), refill(\"c1\"))",
@@ -89,6 +94,8 @@ class TextComparisonTest extends LocalRunFixture {
         "switch (0) { default -> { Object key = \"c0\"; while (!key.equals(text)) key = text; yield true; } }",
         "new HashSet<String>() { public boolean contains(Object key) { return true; } }.contains(text)",
         "sortedNames.contains(text)",
+        "new HashMap<>(Map.of(\"c1\", true)) { public Boolean get(Object key) { return super.get(key.toString()); } }.get(text)",
+        "Set.of(new Pair<>(\"c1\", 1)).contains(new Pair<>(text.toString(), 1))",
         "convertingNames.contains(text)"
       })
   void correctJarRuns(String condition) throws IOException {
@@ -201,6 +208,8 @@ class TextComparisonTest extends LocalRunFixture {
               List.of("c1").stream().collect(java.util.stream.Collectors.toSet());
           final Set<String> sortedNames = new TreeSet<>(Comparator.<Object, String>comparing(Object::toString));
           Set<String> convertingNames = new HashSet<>();
+
+          record Pair<A, B>(A first, B second) {}
 
           public Filter() {
             sortedNames.add("c1");

@@ -1,5 +1,7 @@
 package dev.millrace.engine.bytecode;
 
+import java.lang.classfile.CodeTransform;
+import static java.lang.constant.ConstantDescs.CD_Boolean;
 import static java.lang.constant.ConstantDescs.CD_Class;
 import static java.lang.constant.ConstantDescs.CD_MethodHandles;
 import static java.lang.constant.ConstantDescs.CD_MethodHandles_Lookup;
@@ -16,12 +18,12 @@ import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
-/** Makes a class's initializer end by passing the class to its loader, a {@link Consumer}. */
+/** Makes a class's initializer start and end by calling its loader, a {@link BiConsumer}, with the class and whether the initializer has ended. */
 public final class InitializerHook {
   private static final ClassDesc CLASS_LOADER = ClassDesc.of(ClassLoader.class.getName());
-  private static final ClassDesc CONSUMER = ClassDesc.of(Consumer.class.getName());
+  private static final ClassDesc CONSUMER = ClassDesc.of(BiConsumer.class.getName());
 
   private InitializerHook() {}
 
@@ -39,24 +41,37 @@ public final class InitializerHook {
         InstructionRewriter.applyTransform(
             model,
             InstructionRewriter.createTransform(
-                InitializerHook::isInitializer, InitializerHook::insertCallback)));
+                InitializerHook::isInitializer, new CallbackInserter())));
   }
 
   private static boolean isInitializer(MethodModel method) {
     return method.methodName().equalsString(CLASS_INIT_NAME);
   }
 
-  private static void insertCallback(CodeBuilder code, CodeElement element) {
-    if (element instanceof ReturnInstruction) {
-      // Class files older than Java 5 cannot load a class constant.
-      code.invokestatic(CD_MethodHandles, "lookup", MethodTypeDesc.of(CD_MethodHandles_Lookup))
-          .invokevirtual(CD_MethodHandles_Lookup, "lookupClass", MethodTypeDesc.of(CD_Class))
-          .dup()
-          .invokevirtual(CD_Class, "getClassLoader", MethodTypeDesc.of(CLASS_LOADER))
-          .checkcast(CONSUMER)
-          .swap()
-          .invokeinterface(CONSUMER, "accept", MethodTypeDesc.of(CD_void, CD_Object));
+  private static final class CallbackInserter implements CodeTransform {
+    @Override
+    public void atStart(CodeBuilder code) {
+      insertCallback(code, "FALSE");
     }
-    code.with(element);
+
+    @Override
+    public void accept(CodeBuilder code, CodeElement element) {
+      if (element instanceof ReturnInstruction) {
+        insertCallback(code, "TRUE");
+      }
+      code.with(element);
+    }
+  }
+
+  private static void insertCallback(CodeBuilder code, String hasEnded) {
+    // Class files older than Java 5 cannot load a class constant.
+    code.invokestatic(CD_MethodHandles, "lookup", MethodTypeDesc.of(CD_MethodHandles_Lookup))
+        .invokevirtual(CD_MethodHandles_Lookup, "lookupClass", MethodTypeDesc.of(CD_Class))
+        .dup()
+        .invokevirtual(CD_Class, "getClassLoader", MethodTypeDesc.of(CLASS_LOADER))
+        .checkcast(CONSUMER)
+        .swap()
+        .getstatic(CD_Boolean, hasEnded, CD_Boolean)
+        .invokeinterface(CONSUMER, "accept", MethodTypeDesc.of(CD_void, CD_Object, CD_Object));
   }
 }

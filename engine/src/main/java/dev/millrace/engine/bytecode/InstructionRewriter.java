@@ -1,5 +1,7 @@
 package dev.millrace.engine.bytecode;
 
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.util.function.BiConsumer;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
@@ -16,9 +18,10 @@ import java.util.function.Predicate;
 /**
  * Rewrites instructions without computing stack maps, which would need classes that a jar may lack.
  * A replacement therefore has no branch, and leaves the same types on the stack as the original.
+ * A jump is not widened either, because that adds a branch.
  */
 public final class InstructionRewriter {
-  private static final ClassFile CONTEXT = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
+  private static final ClassFile CONTEXT = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS, ClassFile.ShortJumpsOption.FAIL_ON_SHORT_JUMPS);
 
   private InstructionRewriter() {}
 
@@ -30,6 +33,21 @@ public final class InstructionRewriter {
       }
     }
     return false;
+  }
+
+  /** Replaces each matching call. Returns {@code classFile} itself if it has none. */
+  public static byte[] rewriteCalls(
+      byte[] classFile, Predicate<MemberRefEntry> filter, BiConsumer<CodeBuilder, InvokeInstruction> replacement) {
+    ClassModel model = ClassFile.of().parse(classFile);
+    CodeTransform rewriter =
+        (code, element) -> {
+          if (element instanceof InvokeInstruction call && filter.test(call.method())) {
+            replacement.accept(code, call);
+          } else {
+            code.with(element);
+          }
+        };
+    return refersTo(model, filter) ? applyTransform(model, createTransform(_ -> true, rewriter)) : classFile;
   }
 
   /** Returns a transform that passes the code of the selected methods through {@code rewriter}. */
@@ -56,6 +74,7 @@ public final class InstructionRewriter {
   }
 
   private static void rewriteCode(CodeModel code, CodeBuilder builder, CodeTransform rewriter) {
+    rewriter.atStart(builder);
     code.forEach(element -> rewriter.accept(builder, element));
     code.findAttribute(Attributes.stackMapTable())
         .ifPresent(table -> builder.with(StackMapTableAttribute.of(table.entries())));

@@ -159,7 +159,7 @@ public final class StateAnalysis {
     String owner = member.owner().asInternalName();
     return owner.equals("java/lang/System")
         ? CONFINED_SYSTEM_MEMBERS.contains(member.name().stringValue())
-        : isConfinedClass(owner);
+        : isConfinedClass(owner) && !member.name().equalsString("setDefault");
   }
 
   private boolean isConfinedClass(String name) {
@@ -191,7 +191,6 @@ public final class StateAnalysis {
       boolean isValueMethod =
           immutableTypes.isImmutable("L" + owner + ";")
               && !name.equals("now")
-              && !name.equals("setDefault")
               && !descriptor.contains("Ljava/lang/Object;");
       return isValueMethod
           || ImmutableTypes.isCollectionFactory(call)

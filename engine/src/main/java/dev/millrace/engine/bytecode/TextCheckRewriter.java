@@ -1,5 +1,8 @@
 package dev.millrace.engine.bytecode;
 
+import java.util.function.Predicate;
+import java.lang.classfile.MethodModel;
+import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_Collection;
 import static java.lang.constant.ConstantDescs.CD_Map;
 import static java.lang.constant.ConstantDescs.CD_Object;
@@ -87,11 +90,29 @@ public final class TextCheckRewriter {
         isOwnClass
             || InstructionRewriter.refersTo(
                 model, member -> member.owner().asInternalName().startsWith("dev/millrace/api/"));
-    return isChecked && needsRewriting(model)
-        ? InstructionRewriter.applyTransform(
-            model,
-            InstructionRewriter.createTransform(_ -> true, TextCheckRewriter::rewriteInstruction))
-        : classFile;
+    if (!isChecked || !needsRewriting(model)) {
+      return classFile;
+    }
+    try {
+      return rewriteMethods(model, _ -> true);
+    } catch (IllegalArgumentException _) {
+      return rewriteMethods(model, method -> canRewriteMethod(model, method));
+    }
+  }
+
+  private static byte[] rewriteMethods(ClassModel model, Predicate<MethodModel> filter) {
+    return InstructionRewriter.applyTransform(
+        model, InstructionRewriter.createTransform(filter, TextCheckRewriter::rewriteInstruction));
+  }
+
+  /** Returns false if the checks make {@code method}, or a jump in it, too long. */
+  private static boolean canRewriteMethod(ClassModel model, MethodModel method) {
+    try {
+      rewriteMethods(model, method::equals);
+      return true;
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
   }
 
   private static void rewriteInstruction(CodeBuilder code, CodeElement element) {
@@ -116,7 +137,7 @@ public final class TextCheckRewriter {
     boolean isVirtual =
         call.opcode() == Opcode.INVOKEVIRTUAL || call.opcode() == Opcode.INVOKEINTERFACE;
     String lookupCheck =
-        isVirtual
+        call.opcode() != Opcode.INVOKESTATIC
             ? CHECKS_BY_LOOKUP.get(signature)
             : CHECKS_BY_STATIC_LOOKUP.get(getQualifiedName(call.method()));
     if (isVirtual ? signature.equals(EQUALS) : isStaticComparison(call.method())) {
@@ -129,7 +150,9 @@ public final class TextCheckRewriter {
       } else {
         code.dup2();
       }
-      code.invokestatic(CHECKS, lookupCheck, CHECK_TYPE);
+      String qualifier = call.opcode() == Opcode.INVOKESPECIAL ? call.owner().asInternalName().replace('/', '.') + "." : "";
+      code.loadConstant(qualifier + call.name())
+          .invokestatic(CHECKS, lookupCheck, CHECK_TYPE.insertParameterTypes(2, CD_String));
     }
   }
 

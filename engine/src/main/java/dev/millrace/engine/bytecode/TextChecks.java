@@ -1,5 +1,7 @@
 package dev.millrace.engine.bytecode;
 
+import java.util.ConcurrentModificationException;
+import static dev.millrace.engine.bytecode.ContainerAccess.isStandard;
 import dev.millrace.api.Text;
 import dev.millrace.api.internal.Utf8;
 import java.nio.charset.StandardCharsets;
@@ -25,40 +27,14 @@ public final class TextChecks {
   /** A longer list is not taken for a composite key. */
   private static final int MAX_COMPONENT_COUNT = 16;
 
+  /** Bounds the work for a large or cyclic key. */
+  private static final int MAX_KEY_DEPTH = 3;
+
   /**
    * A direct-mapped cache of the pairs of a container and a key type that were found to agree.
    * Finding a container's first element is slow in a sparse table. A race only loses an entry.
    */
   private static final int[] AGREEING_FINGERPRINTS = new int[1 << 14];
-
-  private static final Set<String> READ_METHODS =
-      Set.of(
-          "iterator",
-          "listIterator",
-          "forEach",
-          "toArray",
-          "size",
-          "isEmpty",
-          "get",
-          "indexOf",
-          "contains",
-          "containsKey",
-          "keySet",
-          "entrySet",
-          "values",
-          "sequencedKeySet",
-          "sequencedValues",
-          "navigableKeySet",
-          "getKey",
-          "getValue");
-
-  private static final ClassValue<Boolean> HAS_STANDARD_READS =
-      new ClassValue<>() {
-        @Override
-        protected Boolean computeValue(Class<?> type) {
-          return hasStandardReads(type);
-        }
-      };
 
   /** An Error, so that neither {@code catch (Exception e)} nor --max-bad-records hides it. */
   private static final class TextComparedWithString extends Error {
@@ -82,13 +58,16 @@ public final class TextChecks {
     }
   }
 
-  /** Checks a lookup among the elements of a collection or the keys of a map. */
-  public static void checkLookup(@Nullable Object container, @Nullable Object key) {
-    int keyType = key instanceof Text ? 1 : key instanceof String ? 2 : hashComponentTypes(key);
+  /** Checks a lookup among the elements of a collection or the keys of a map.
+   *
+   * @param method the call, as {@link ContainerAccess#isOverridden} takes it
+   */
+  public static void checkLookup(@Nullable Object container, @Nullable Object key, String method) {
+    int keyType = key instanceof Text ? 1 : key instanceof String ? 2 : hashComponentTypes(key, 0);
     if (keyType != 0 && container != null) {
       int fingerprint = System.identityHashCode(container) + keyType * 0x9E3779B9;
       int index = getCacheIndex(container);
-      if (AGREEING_FINGERPRINTS[index] != fingerprint && inspectLookup(container, key)) {
+      if (AGREEING_FINGERPRINTS[index] != fingerprint && !ContainerAccess.isOverridden(container, method) && inspectLookup(container, key)) {
         AGREEING_FINGERPRINTS[index] = fingerprint;
       }
     }
@@ -103,17 +82,17 @@ public final class TextChecks {
     return System.identityHashCode(container) & (AGREEING_FINGERPRINTS.length - 1);
   }
 
-  public static void checkValueLookup(@Nullable Object map, @Nullable Object value) {
-    if (map instanceof Map<?, ?> entries && isStandard(entries)) {
-      checkLookup(entries.values(), value);
+  public static void checkValueLookup(@Nullable Object map, @Nullable Object value, String method) {
+    if (map instanceof Map<?, ?> entries && isStandard(entries) && !ContainerAccess.isOverridden(entries, method)) {
+      checkLookup(entries.values(), value, "contains");
     }
   }
 
   /** Checks {@code containsAll}, {@code removeAll}, {@code retainAll} and {@code disjoint}. */
-  public static void checkBulkLookup(@Nullable Object container, @Nullable Object keys) {
+  public static void checkBulkLookup(@Nullable Object container, @Nullable Object keys, String method) {
     if (container instanceof Collection<?> elements
         && keys instanceof Collection<?> keyElements
-        && convertLike(findFirstElement(keyElements), findFirstElement(elements)) != null) {
+        && convertLike(findFirstElement(keyElements), findFirstElement(elements), 0) != null && !ContainerAccess.isOverridden(elements, method)) {
       keyElements.forEach(key -> inspectLookup(container, key));
     }
   }
@@ -129,17 +108,17 @@ public final class TextChecks {
   // The targets of method references, such as blocklist::contains.
 
   public static boolean contains(Collection<?> collection, Object key) {
-    checkLookup(collection, key);
+    checkLookup(collection, key, "contains");
     return collection.contains(key);
   }
 
   public static boolean containsKey(Map<?, ?> map, Object key) {
-    checkLookup(map, key);
+    checkLookup(map, key, "containsKey");
     return map.containsKey(key);
   }
 
   public static @Nullable Object get(Map<?, ?> map, Object key) {
-    checkLookup(map, key);
+    checkLookup(map, key, "get");
     return map.get(key);
   }
 
@@ -149,7 +128,7 @@ public final class TextChecks {
   }
 
   private static void inspectComparison(@Nullable Object first, @Nullable Object second) {
-    Object converted = convertLike(first, second);
+    Object converted = convertLike(first, second, 0);
     if (converted != null && converted.equals(second)) {
       throw new TextComparedWithString(String.valueOf(first));
     }
@@ -164,10 +143,10 @@ public final class TextChecks {
           case null, default -> null;
         };
     if (elements == null || !isStandard(elements)) {
-      return true;
+      return container == null || inspectSubclassLookup(container, key);
     }
     Object firstElement = findFirstElement(elements);
-    Object converted = convertLike(key, firstElement);
+    Object converted = convertLike(key, firstElement, 0);
     if (converted == null) {
       return firstElement != null;
     }
@@ -177,13 +156,42 @@ public final class TextChecks {
     return false;
   }
 
+  /** Searches linearly, because the container's own lookup may call an overridden method. */
+  private static boolean inspectSubclassLookup(Object container, @Nullable Object key) {
+    Iterator<?> elements = ContainerAccess.iterateWithoutOverrides(container);
+    if (elements == null || !elements.hasNext()) {
+      return elements == null;
+    }
+    try {
+      Object element = elements.next();
+      Object converted = convertLike(key, element, 0);
+      if (converted == null) {
+        return element != null;
+      }
+      boolean hasConverted = converted.equals(element);
+      while (elements.hasNext()) {
+        element = elements.next();
+        if (Objects.equals(key, element)) {
+          return true; // The job stores both types.
+        }
+        hasConverted |= converted.equals(element);
+      }
+      if (hasConverted) {
+        throw new TextComparedWithString(String.valueOf(key));
+      }
+    } catch (ConcurrentModificationException _) {
+      // Another thread of the job is changing it.
+    }
+    return false;
+  }
+
   /** Returns a hash of where a composite key has Texts and Strings, or 0 if it has neither. */
-  private static int hashComponentTypes(@Nullable Object key) {
-    List<?> components = listComponents(key);
+  private static int hashComponentTypes(@Nullable Object key, int depth) {
+    List<?> components = depth < MAX_KEY_DEPTH ? listComponents(key) : null;
     int hash = 0;
     for (int index = 0; components != null && index < components.size(); index++) {
       Object component = components.get(index);
-      hash = 3 * hash + (component instanceof Text ? 1 : component instanceof String ? 2 : 0);
+      hash = 3 * hash + (component instanceof Text ? 1 : component instanceof String ? 2 : hashComponentTypes(component, depth + 1));
     }
     return components == null || hash == 0
         ? 0
@@ -194,18 +202,18 @@ public final class TextChecks {
    * Returns {@code value} with a Text wherever {@code model} has one and a String wherever it has
    * one, or null if it needs no such change.
    */
-  private static @Nullable Object convertLike(@Nullable Object value, @Nullable Object model) {
+  private static @Nullable Object convertLike(@Nullable Object value, @Nullable Object model, int depth) {
     if (value instanceof Text || value instanceof String) {
       return convertScalar(value, model);
     }
-    List<?> components = listComponents(value);
+    List<?> components = depth < MAX_KEY_DEPTH ? listComponents(value) : null;
     List<?> modelComponents = components == null ? null : listComponents(model);
     if (components == null || modelComponents == null) {
       return null;
     }
     List<@Nullable Object> converted = null;
     for (int index = 0; index < Math.min(components.size(), modelComponents.size()); index++) {
-      Object component = convertScalar(components.get(index), modelComponents.get(index));
+      Object component = convertLike(components.get(index), modelComponents.get(index), depth + 1);
       if (component != null) {
         converted = converted == null ? new ArrayList<>(components) : converted;
         converted.set(index, component);
@@ -213,6 +221,9 @@ public final class TextChecks {
     }
     if (converted == null || value instanceof List) {
       return converted;
+    }
+    if (value instanceof Record record) {
+      return GenericRecords.createRecord(record, converted);
     }
     return value instanceof Optional
         ? Optional.ofNullable(converted.getFirst())
@@ -231,28 +242,13 @@ public final class TextChecks {
     if (value instanceof List<?> list) {
       return (isStandard(list) && list.size() <= MAX_COMPONENT_COUNT) ? list : null;
     }
+    if (value instanceof Record record) {
+      return GenericRecords.listComponents(record);
+    }
     if (value instanceof Map.Entry<?, ?> entry && isStandard(entry)) {
       return Arrays.asList(entry.getKey(), entry.getValue());
     }
     return value instanceof Optional<?> optional ? optional.stream().toList() : null;
-  }
-
-  private static boolean isStandard(Object container) {
-    return HAS_STANDARD_READS.get(container.getClass());
-  }
-
-  /** Reading a collection through the job's own methods could have side effects. */
-  private static boolean hasStandardReads(Class<?> type) {
-    if (type.getName().matches("(java|com\\.google|kotlin)\\..*")) {
-      return type != Object.class && type != Record.class;
-    }
-    try {
-      return Arrays.stream(type.getDeclaredMethods())
-              .noneMatch(method -> READ_METHODS.contains(method.getName()))
-          && hasStandardReads(type.getSuperclass());
-    } catch (LinkageError _) {
-      return false;
-    }
   }
 
   private static @Nullable Object findFirstElement(Collection<?> elements) {

@@ -1,5 +1,11 @@
 package dev.millrace.engine.collection;
 
+import org.jspecify.annotations.Nullable;
+import java.lang.constant.MethodHandleDesc;
+import java.lang.constant.ConstantDesc;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.MethodModel;
+import java.lang.invoke.SerializedLambda;
 import static java.lang.constant.ConstantDescs.CD_Class;
 import static java.lang.constant.ConstantDescs.CD_Enum;
 import static java.lang.constant.ConstantDescs.CD_void;
@@ -28,8 +34,7 @@ import java.util.Set;
  */
 public final class OrderRewriter {
   private static final ClassDesc ENUM_HASHES = ClassDesc.of(EnumHashes.class.getName());
-  private static final MethodTypeDesc SORT_TYPE =
-      MethodTypeDesc.of(CD_void, ClassDesc.of(Executable.class.getName()).arrayType());
+  private static final ClassDesc SERIALIZED_LAMBDA = ClassDesc.of(SerializedLambda.class.getName());
   private static final Set<String> MEMBER_LISTERS =
       Set.of("getMethods", "getDeclaredMethods", "getConstructors", "getDeclaredConstructors");
 
@@ -53,10 +58,15 @@ public final class OrderRewriter {
       return classFile;
     }
     var rewriter = new OrderRewriter(model);
-    return InstructionRewriter.applyTransform(
+    byte[] rewritten = InstructionRewriter.applyTransform(
         model,
         InstructionRewriter.createTransform(_ -> true, rewriter::rewriteInstruction)
             .andThen(ClassTransform.endHandler(rewriter.bridges::addBridges)));
+    return model.methods().stream().noneMatch(OrderRewriter::isDeserializer)
+        ? rewritten
+        : InstructionRewriter.applyTransform(
+            ClassFile.of().parse(rewritten),
+            InstructionRewriter.createTransform(OrderRewriter::isDeserializer, new DeserializerRewriter(model.thisClass().asSymbol())));
   }
 
   private void rewriteInstruction(CodeBuilder builder, CodeElement element) {
@@ -67,27 +77,61 @@ public final class OrderRewriter {
               .aload(0)
               .invokestatic(ENUM_HASHES, "assignHash", MethodTypeDesc.of(CD_void, CD_Enum));
       case InvokeInstruction call when listsMembers(call.method()) ->
-          builder.with(call).dup().invokestatic(FactoryBridges.FACTORIES, "sortMembers", SORT_TYPE);
+          builder.invokestatic(FactoryBridges.FACTORIES, call.name().stringValue(), call.typeSymbol().insertParameterTypes(0, CD_Class));
       case InvokeInstruction call when bridges.isFactory(call.method()) -> {
         DirectMethodHandleDesc bridge = bridges.describeBridge(call.method());
         builder.invokestatic(
             bridge.owner(), bridge.methodName(), call.typeSymbol(), bridge.isOwnerInterface());
       }
-      case InvokeDynamicInstruction call
-          when call.bootstrapMethod().methodName().equals("metafactory")
-              && call.bootstrapArgs().size() == 3
-              && call.invokedynamic().bootstrap().arguments().get(1)
-                  instanceof MethodHandleEntry target
-              && bridges.isFactory(target.reference()) ->
-          builder.invokedynamic(
-              DynamicCallSiteDesc.of(
-                  call.bootstrapMethod(),
-                  call.name().stringValue(),
-                  call.typeSymbol(),
-                  call.bootstrapArgs().getFirst(),
-                  bridges.describeBridge(target.reference()),
-                  call.bootstrapArgs().getLast()));
+      case InvokeDynamicInstruction call -> rewriteMethodReference(builder, call);
       default -> builder.with(element);
+    }
+  }
+
+  private void rewriteMethodReference(CodeBuilder builder, InvokeDynamicInstruction call) {
+    DirectMethodHandleDesc replacement = findReplacement(call);
+    if (replacement == null) {
+      builder.with(call);
+      return;
+    }
+    ConstantDesc[] arguments = call.bootstrapArgs().toArray(ConstantDesc[]::new);
+    arguments[1] = replacement;
+    builder.invokedynamic(
+        DynamicCallSiteDesc.of(call.bootstrapMethod(), call.name().stringValue(), call.typeSymbol(), arguments));
+  }
+
+  private @Nullable DirectMethodHandleDesc findReplacement(InvokeDynamicInstruction call) {
+    String bootstrapName = call.bootstrapMethod().methodName();
+    boolean isPlain = bootstrapName.equals("metafactory");
+    if (!(isPlain || bootstrapName.equals("altMetafactory"))
+        || call.bootstrapArgs().size() < 3
+        || !(call.invokedynamic().bootstrap().arguments().get(1) instanceof MethodHandleEntry target)) {
+      return null;
+    }
+    if (isPlain && listsMembers(target.reference())) {
+      return MethodHandleDesc.ofMethod(
+          DirectMethodHandleDesc.Kind.STATIC, FactoryBridges.FACTORIES, target.asSymbol().methodName(), target.asSymbol().invocationType());
+    }
+    return bridges.isFactory(target.reference()) ? bridges.describeBridge(target.reference()) : null;
+  }
+
+  private static boolean isDeserializer(MethodModel method) {
+    return method.methodName().equalsString("$deserializeLambda$");
+  }
+
+  private record DeserializerRewriter(ClassDesc thisClass) implements CodeTransform {
+    @Override
+    public void atStart(CodeBuilder builder) {
+      builder
+          .aload(0)
+          .loadConstant(thisClass)
+          .invokestatic(FactoryBridges.FACTORIES, "restoreFactory", MethodTypeDesc.of(SERIALIZED_LAMBDA, SERIALIZED_LAMBDA, CD_Class))
+          .astore(0);
+    }
+
+    @Override
+    public void accept(CodeBuilder builder, CodeElement element) {
+      builder.with(element);
     }
   }
 

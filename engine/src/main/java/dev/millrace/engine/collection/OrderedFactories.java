@@ -1,5 +1,9 @@
 package dev.millrace.engine.collection;
 
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
+import java.lang.invoke.SerializedLambda;
+import java.util.Collections;
 import java.lang.reflect.Executable;
 import java.util.Arrays;
 import java.util.Collection;
@@ -16,16 +20,19 @@ import java.util.stream.Collectors;
 /** The replacements of the JDK's factories, and a sort, that rewritten classes call. */
 @SuppressWarnings("unchecked") // Arrays of Object hold the elements, and are never exposed.
 public final class OrderedFactories {
+  private static final Class<?> SET_WRAPPER = Collections.unmodifiableSet(Set.of()).getClass();
+  private static final Class<?> MAP_WRAPPER = Collections.unmodifiableMap(Map.of()).getClass();
+
   private OrderedFactories() {}
 
-  /** Takes ownership of {@code elements}. */
+  /** Takes ownership of {@code elements}. Serializers know the class of the JDK's wrapper. */
   public static <E> Set<E> createSet(E[] elements) {
-    return new OrderedSet<>(elements, "element");
+    return Collections.unmodifiableSet(new OrderedSet<>(elements, "element"));
   }
 
   /** Takes ownership of both arrays. */
   public static <K, V> Map<K, V> createMap(K[] keys, V[] values) {
-    return new OrderedMap<>(keys, values);
+    return Collections.unmodifiableMap(new OrderedMap<>(keys, values));
   }
 
   public static <E> Set<E> of(E[] elements) {
@@ -44,13 +51,13 @@ public final class OrderedFactories {
 
   /** Removes duplicates in a HashSet, as the JDK does, so that equal sets iterate alike. */
   public static <E> Set<E> copyOf(Collection<E> source) {
-    return source instanceof OrderedSet<E> set
+    return source instanceof Set<E> set && wrapsOrderedSet(set)
         ? set
         : createSet((E[]) new HashSet<>(source).toArray());
   }
 
   public static <K, V> Map<K, V> copyOf(Map<K, V> source) {
-    return source instanceof OrderedMap
+    return source.getClass() == MAP_WRAPPER && source.values().spliterator() instanceof OrderedSpliterator
         ? source
         : ofEntries(source.entrySet().toArray(new Map.Entry<?, ?>[0]));
   }
@@ -77,9 +84,56 @@ public final class OrderedFactories {
         OrderedFactories::copyOf);
   }
 
+  private static boolean wrapsOrderedSet(Set<?> set) {
+    return set.getClass() == SET_WRAPPER && set.spliterator() instanceof OrderedSpliterator;
+  }
+
+  /**
+   * Returns a serialized method reference as the compiler's {@code $deserializeLambda$} expects it:
+   * with the JDK's factory in place of a bridge.
+   */
+  public static SerializedLambda restoreFactory(SerializedLambda lambda, Class<?> capturingClass) {
+    String[] nameParts = lambda.getImplMethodName().split("\\$", -1);
+    if (nameParts.length != 3 || !nameParts[0].equals("ordered")) {
+      return lambda;
+    }
+    String signature = lambda.getImplMethodSignature();
+    String returnType = signature.substring(signature.indexOf(')') + 2, signature.length() - 1);
+    return new SerializedLambda(
+        capturingClass,
+        lambda.getFunctionalInterfaceClass(),
+        lambda.getFunctionalInterfaceMethodName(),
+        lambda.getFunctionalInterfaceMethodSignature(),
+        lambda.getImplMethodKind(),
+        returnType.replace("Collector", "Collectors"),
+        nameParts[1],
+        signature,
+        lambda.getInstantiatedMethodType(),
+        new Object[0]);
+  }
+
+  // The targets of method references, such as Class::getMethods.
+
+  public static Method[] getMethods(Class<?> type) {
+    return sortMembers(type.getMethods());
+  }
+
+  public static Method[] getDeclaredMethods(Class<?> type) {
+    return sortMembers(type.getDeclaredMethods());
+  }
+
+  public static Constructor<?>[] getConstructors(Class<?> type) {
+    return sortMembers(type.getConstructors());
+  }
+
+  public static Constructor<?>[] getDeclaredConstructors(Class<?> type) {
+    return sortMembers(type.getDeclaredConstructors());
+  }
+
   /** Sorts a result of reflection, whose order depends on addresses in the JVM. */
-  public static void sortMembers(Executable[] members) {
+  private static <T extends Executable> T[] sortMembers(T[] members) {
     Arrays.sort(
         members, Comparator.comparing(Executable::getName).thenComparing(Executable::toString));
+    return members;
   }
 }

@@ -1,5 +1,7 @@
 package dev.millrace.engine.collection;
 
+import java.util.Spliterator;
+import java.util.AbstractCollection;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.Collection;
@@ -50,7 +52,22 @@ final class OrderedMap<K, V> extends ImmutableMap<K, V> implements Serializable 
 
   @Override
   public Collection<V> values() {
-    return Collections.unmodifiableCollection(Arrays.asList(values));
+    return new AbstractCollection<>() {
+      @Override
+      public Iterator<V> iterator() {
+        return Arrays.asList(values).iterator();
+      }
+
+      @Override
+      public Spliterator<V> spliterator() {
+        return new OrderedSpliterator<>(Arrays.spliterator(values));
+      }
+
+      @Override
+      public int size() {
+        return values.length;
+      }
+    };
   }
 
   @Override

@@ -25,6 +25,9 @@ abstract sealed class ClassPathLoader extends JobClassLoader
     this.classPath = classPath;
   }
 
+  /** Records that a library may have found an own class by its name, and may keep it. */
+  abstract void bindLibraries();
+
   final Class<?> defineJobClass(String name, JobClassPath.Definition definition) {
     definition
         .registryChange()
@@ -51,6 +54,9 @@ abstract sealed class ClassPathLoader extends JobClassLoader
 
   @Override
   public Enumeration<URL> getResources(String name) throws IOException {
+    if (classPath.listsOwnProvider(name)) {
+      bindLibraries();
+    }
     return classPath.accessResources().getResources(name);
   }
 

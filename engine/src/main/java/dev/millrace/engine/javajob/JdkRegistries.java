@@ -1,5 +1,12 @@
 package dev.millrace.engine.javajob;
 
+import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
+import java.util.Objects;
+import java.net.ResponseCache;
+import java.net.ProxySelector;
+import java.net.CookieHandler;
+import java.net.Authenticator;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.constantpool.MemberRefEntry;
@@ -40,6 +47,10 @@ public final class JdkRegistries {
           """,
           Pattern.COMMENTS);
 
+  /** Starts the name of each of the {@link #MUTATORS}. Other methods' classes need not be read. */
+  private static final Pattern MUTATOR_PREFIX =
+      Pattern.compile("(re)?set|add|insert|remove|(de)?register|createMBean|.*Configuration");
+
   /** Virtual threads cannot be listed. Libraries that support older JDKs call these by name. */
   private static final Set<String> VIRTUAL_THREAD_FACTORIES =
       Set.of("ofVirtual", "startVirtualThread", "newVirtualThreadPerTaskExecutor");
@@ -61,7 +72,7 @@ public final class JdkRegistries {
 
   /** Names a call after which this JVM may run only tasks of the job that could make it. */
   public static synchronized Optional<String> findChangeByJob() {
-    return Optional.ofNullable(jobChange);
+    return Optional.ofNullable(jobChange).or(JdkRegistries::findInstalledHandler);
   }
 
   /**
@@ -72,14 +83,28 @@ public final class JdkRegistries {
     return Optional.ofNullable(taskChange);
   }
 
-  /** Finds a call in {@code classFile} that can change a registry or start a virtual thread. */
-  static Optional<Change> findChange(byte[] classFile) {
+  /** Also finds an object that was installed by reflection. */
+  private static Optional<String> findInstalledHandler() {
+    return Stream.<@Nullable Object>of(
+            Authenticator.getDefault(), CookieHandler.getDefault(), ProxySelector.getDefault(), ResponseCache.getDefault(), Thread.getDefaultUncaughtExceptionHandler())
+        .filter(Objects::nonNull)
+        .filter(handler -> handler instanceof CookieHandler || handler.getClass().getClassLoader() instanceof JobClassLoader)
+        .findFirst()
+        .map(_ -> "a job installed a default handler in the JDK");
+  }
+
+  /**
+   * Finds a call in {@code classFile} that can change a registry or start a virtual thread.
+   *
+   * @param jdkSuperclasses gives the JDK's class from which a class may inherit a method
+   */
+  static Optional<Change> findChange(byte[] classFile, UnaryOperator<String> jdkSuperclasses) {
     ClassModel model = ClassFile.of().parse(classFile);
     String caller = model.thisClass().asInternalName().replace('/', '.') + " can call ";
     Optional<Change> change = Optional.empty();
     for (PoolEntry entry : model.constantPool()) {
-      if (entry instanceof MemberRefEntry member) {
-        String name = member.owner().asInternalName() + "." + member.name().stringValue();
+      if (entry instanceof MemberRefEntry member && MUTATOR_PREFIX.matcher(member.name()).lookingAt()) {
+        String name = jdkSuperclasses.apply(member.owner().asInternalName()) + "." + member.name().stringValue();
         if (name.startsWith("java") && MUTATORS.matcher(name).matches()) {
           return Optional.of(new Change(caller + name.replace('/', '.'), true));
         }

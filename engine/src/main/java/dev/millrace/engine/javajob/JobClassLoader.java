@@ -1,5 +1,6 @@
 package dev.millrace.engine.javajob;
 
+import dev.millrace.engine.bytecode.HaltCalls;
 import dev.millrace.api.Job;
 import dev.millrace.api.TextAccess;
 import dev.millrace.engine.bytecode.LoaderBoundServices;
@@ -23,7 +24,9 @@ public sealed class JobClassLoader extends URLClassLoader
   /** The engine's classes that rewritten code calls. */
   private static final List<Class<?>> RUNTIME_CLASSES =
       List.of(
+          ClassLookups.class,
           EnumHashes.class,
+          HaltCalls.class,
           LoaderBoundServices.class,
           OrderedFactories.class,
           PartialSplit.class,

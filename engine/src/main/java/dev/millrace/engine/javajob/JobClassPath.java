@@ -1,5 +1,14 @@
 package dev.millrace.engine.javajob;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Collections;
+import java.net.URLConnection;
+import java.lang.classfile.ClassFile;
+import dev.millrace.engine.bytecode.InitializerCalls;
+import dev.millrace.engine.bytecode.HaltCalls;
+import java.lang.classfile.constantpool.ClassEntry;
+import java.util.HashSet;
+import java.util.Properties;
 import dev.millrace.engine.bytecode.InitializerHook;
 import dev.millrace.engine.bytecode.InstructionRewriter;
 import dev.millrace.engine.bytecode.JarClasses;
@@ -51,10 +60,13 @@ final class JobClassPath {
       Optional<JdkRegistries.Change> registryChange) {}
 
   final URL[] jars;
+  final String jobClassName;
   final OwnClasses ownClasses;
 
   /** Whether the job's own classes can change system properties. */
-  final boolean setsProperties;
+  private final boolean setsProperties;
+
+  private final Properties initialProperties = RegionalDefaults.createJobProperties();
 
   /** Shared by the {@link StaticState} of each loader. */
   final Set<String> opaqueClassNames = ConcurrentHashMap.newKeySet();
@@ -65,6 +77,8 @@ final class JobClassPath {
   private final ClassLoader resources;
   private final Map<String, Definition> trackedDefinitions = new ConcurrentHashMap<>();
   private final Map<String, Optional<Manifest>> manifestsByLocation = new ConcurrentHashMap<>();
+  private final Map<String, String> jdkSuperclassNames = new ConcurrentHashMap<>();
+  private final Map<String, Boolean> libraryUseByInitializer = new ConcurrentHashMap<>();
   private final List<String> jarNames;
 
   /** The jars that may have been read since they were last polled. */
@@ -74,12 +88,14 @@ final class JobClassPath {
       URL[] jars,
       List<String> jarNames,
       ClassLoader resources,
+      String jobClassName,
       OwnClasses ownClasses,
       boolean needsOneLoader,
       boolean setsProperties) {
     this.jars = jars;
     this.jarNames = jarNames;
     this.resources = resources;
+    this.jobClassName = jobClassName;
     this.ownClasses = ownClasses;
     this.needsOneLoader = needsOneLoader;
     this.setsProperties = setsProperties;
@@ -97,6 +113,7 @@ final class JobClassPath {
         urls,
         jars.stream().map(jar -> jar.getFileName().toString()).toList(),
         new URLClassLoader(urls, ClassLoader.getPlatformClassLoader()),
+        jobClassName,
         ownClasses,
         models.stream().anyMatch(LoaderBoundCalls::usesJni),
         models.stream().anyMatch(JobClassPath::canSetProperties));
@@ -108,6 +125,7 @@ final class JobClassPath {
         new URL[0],
         List.of(),
         Objects.requireNonNull(jobClass.getClassLoader()),
+        jobClass.getName(),
         OwnClasses.forPackagePrefix(jobClass.getName()),
         true,
         true);
@@ -116,6 +134,42 @@ final class JobClassPath {
   /** Returns whether {@link TaskClassLoader} defines the class, and not the library loader. */
   boolean isReloaded(String className) {
     return needsOneLoader || ownClasses.contains(className);
+  }
+
+  Properties copyInitialProperties() {
+    return (Properties) initialProperties.clone();
+  }
+
+  /** Returns whether the running job has changed a system property, the locale or the time zone. */
+  boolean hasChangedDefaults() {
+    return !RegionalDefaults.readFromJvm().equals(RegionalDefaults.FOR_JOBS)
+        || (setsProperties && !System.getProperties().equals(initialProperties));
+  }
+
+  /** Returns whether the initializer of an own class uses a library that outlives that class. */
+  boolean initializerUsesLibrary(String className) {
+    return !needsOneLoader
+        && libraryUseByInitializer.computeIfAbsent(
+            className, name -> InitializerCalls.usesLibrary(name, ownClasses, this::findClass));
+  }
+
+  /** Returns whether {@code resourceName} is a service file that names an own class. */
+  boolean listsOwnProvider(String resourceName) throws IOException {
+    if (!resourceName.startsWith("META-INF/services/")) {
+      return false;
+    }
+    for (URL url : Collections.list(resources.getResources(resourceName))) {
+      URLConnection connection = url.openConnection();
+      connection.setUseCaches(false); // A cached jar would stay open.
+      try (InputStream input = connection.getInputStream()) {
+        if (new String(input.readAllBytes(), UTF_8).lines()
+            .map(line -> line.replaceFirst("#.*", "").strip())
+            .anyMatch(name -> !name.isEmpty() && ownClasses.contains(name))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   Definition readDefinition(String className) throws ClassNotFoundException {
@@ -176,7 +230,8 @@ final class JobClassPath {
     Tracking tracking = Tracking.NONE;
     Optional<JdkRegistries.Change> registryChange = Optional.empty();
     try {
-      registryChange = JdkRegistries.findChange(classFile);
+      registryChange = JdkRegistries.findChange(classFile, this::findJdkSuperclass);
+      classFile = HaltCalls.rewriteClass(classFile);
       classFile = LoaderBoundCalls.rewriteClass(classFile);
       classFile = OrderRewriter.rewriteClass(classFile);
       classFile = TextCheckRewriter.rewriteClass(classFile, ownClasses.contains(className));
@@ -184,12 +239,40 @@ final class JobClassPath {
         Optional<byte[]> instrumented = InitializerHook.instrumentClass(classFile);
         classFile = instrumented.orElse(classFile);
         tracking = instrumented.isPresent() ? Tracking.INITIALIZER_HOOK : Tracking.NO_INITIALIZER;
+      } else {
+        classFile = ClassLookups.rewriteClass(classFile);
       }
     } catch (IllegalArgumentException _) {
       // A method is too large to rewrite, or the JVM will reject the class with its own message.
     }
     var source = new CodeSource(location, (CodeSigner[]) null);
     return new Definition(classFile, source, manifest, tracking, registryChange);
+  }
+
+  /** Returns the internal name of the nearest class that the job's class path does not define. */
+  private String findJdkSuperclass(String internalName) {
+    return jdkSuperclassNames.computeIfAbsent(
+        internalName,
+        _ -> {
+          String name = internalName;
+          for (Set<String> visited = new HashSet<>(); visited.add(name); ) {
+            name = findClass(name).flatMap(ClassModel::superclass).map(ClassEntry::asInternalName).orElse(name);
+          }
+          return name;
+        });
+  }
+
+  /** Parses a class of the job or of a library. */
+  private Optional<ClassModel> findClass(String internalName) {
+    String path = internalName + ".class";
+    if (path.startsWith("java/") || ClassLoader.getPlatformClassLoader().getResource(path) != null) {
+      return Optional.empty();
+    }
+    try (InputStream input = accessResources().getResourceAsStream(path)) {
+      return input == null ? Optional.empty() : Optional.of(ClassFile.of().parse(input.readAllBytes()));
+    } catch (IOException | IllegalArgumentException _) {
+      return Optional.empty(); // Loading the class fails with the cause.
+    }
   }
 
   private Optional<Manifest> readManifest(JarURLConnection jar) throws IOException {

@@ -34,6 +34,11 @@ final class LibraryClassLoader extends ClassPathLoader {
   }
 
   @Override
+  void bindLibraries() {
+    isBoundToOwnClass = true;
+  }
+
+  @Override
   Class<?> findJobClass(String name) throws ClassNotFoundException {
     if (!classPath.isReloaded(name)) {
       JobClassPath.Definition definition = classPath.readDefinition(name);

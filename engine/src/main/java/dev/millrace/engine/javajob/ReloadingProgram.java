@@ -1,5 +1,6 @@
 package dev.millrace.engine.javajob;
 
+import java.util.HashMap;
 import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobParameters;
@@ -28,11 +29,14 @@ final class ReloadingProgram implements JobProgram {
   private final boolean mayRetainViews;
   private final JobParameters parameters;
   private final SideFiles sideFiles;
-  private final Properties initialProperties = RegionalDefaults.createJobProperties();
   private final boolean hasCombiner;
   private final Aggregates aggregates;
+
+  /** By class name, whether the libraries accept a second run of the initializer. */
+  private final Map<String, Boolean> repeatableInitializers = new HashMap<>();
+
   private LibraryClassLoader libraries;
-  private Properties jobProperties = (Properties) initialProperties.clone();
+  private Properties jobProperties;
   private @Nullable JavaProgram loadedProgram;
   private boolean hasUsedLibraries;
   private boolean hasReloaded;
@@ -47,6 +51,7 @@ final class ReloadingProgram implements JobProgram {
       throws ClassNotFoundException {
     this.classPath = classPath;
     this.className = className;
+    jobProperties = classPath.copyInitialProperties();
     this.mayRetainViews = mayRetainViews;
     this.parameters = new JobParameters(parameters);
     sideFiles = new SideFiles(artifactDirectory);
@@ -137,6 +142,7 @@ final class ReloadingProgram implements JobProgram {
       discardAllClasses();
       throw thrown;
     } finally {
+      RegionalDefaults.FOR_JOBS.applyToJvm();
       System.setProperties(engineProperties);
     }
   }
@@ -144,16 +150,39 @@ final class ReloadingProgram implements JobProgram {
   private void discardChangedClasses() {
     jobProperties = System.getProperties();
     // Resetting these is not enough: an initializer that set or read them has to run again.
-    if (!RegionalDefaults.readFromJvm().equals(RegionalDefaults.FOR_JOBS)
-        || (classPath.setsProperties && !jobProperties.equals(initialProperties))) {
-      reportFirstChange("a system property, the default locale or the default time zone");
+    if (classPath.hasChangedDefaults()) {
+      reportFirstChange(StaticState.DEFAULTS_DESCRIPTION);
       discardAllClasses();
       return;
     }
-    Optional<String> change = libraries.getTaskLoader().staticState.findPossibleChange();
+    StaticState state = libraries.getTaskLoader().staticState;
+    Optional<String> change = state.findPossibleChange();
+    List<String> libraryUsers = state.listLazyLibraryUsers();
     if (change.isPresent()) {
       reportFirstChange(change.get());
       discardOwnClasses();
+      if (hasUsedLibraries && !libraryUsers.stream().allMatch(name -> repeatableInitializers.getOrDefault(name, false))) {
+        libraryUsers.forEach(name -> repeatableInitializers.computeIfAbsent(name, this::tryInitializeClass));
+        discardAllClasses(); // Also removes the effects of that trial.
+      }
+    } else if (!libraryUsers.isEmpty()) {
+      reportFirstChange("a library that the initializer of " + libraryUsers.getFirst() + " uses");
+      discardAllClasses();
+    }
+  }
+
+  /** A library may refuse a second registration, which would fail in the middle of a task. */
+  private boolean tryInitializeClass(String name) {
+    Thread thread = Thread.currentThread();
+    ClassLoader engineLoader = thread.getContextClassLoader();
+    thread.setContextClassLoader(libraries.getTaskLoader());
+    try {
+      Class.forName(name, true, libraries.getTaskLoader());
+      return true;
+    } catch (ClassNotFoundException | Error _) {
+      return false;
+    } finally {
+      thread.setContextClassLoader(engineLoader);
     }
   }
 
@@ -214,6 +243,6 @@ final class ReloadingProgram implements JobProgram {
     hasUsedLibraries = false;
     libraries.close();
     libraries = new LibraryClassLoader(classPath);
-    jobProperties = (Properties) initialProperties.clone();
+    jobProperties = classPath.copyInitialProperties();
   }
 }

@@ -1,5 +1,8 @@
 package dev.millrace.engine.javajob;
 
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.InstantSource;
+import java.util.stream.Stream;
 import dev.millrace.api.Text;
 import dev.millrace.engine.bytecode.ImmutableTypes;
 import java.lang.annotation.Annotation;
@@ -74,8 +77,16 @@ final class ShareableClasses {
 
   private static boolean isShareableJdkClass(Class<?> type) {
     return ImmutableTypes.isImmutableJdkClass(type.getName().replace('.', '/'))
-        || type.getPackageName().startsWith("java.time")
+        || isImmutableTimeClass(type)
         || SHAREABLE_TYPES.stream().anyMatch(shareable -> shareable.isAssignableFrom(type));
+  }
+
+  /** A lambda or a clock may wrap an object of the job. */
+  private static boolean isImmutableTimeClass(Class<?> type) {
+    return type.getPackageName().startsWith("java.time")
+        && !type.isHidden()
+        && Stream.of(DateTimeFormatterBuilder.class, InstantSource.class, Throwable.class)
+            .noneMatch(mutable -> mutable.isAssignableFrom(type));
   }
 
   private static boolean isShareableLibraryClass(@Nullable Class<?> type) {

@@ -1,5 +1,7 @@
 package dev.millrace.engine.javajob;
 
+import java.util.Arrays;
+import java.util.List;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -16,29 +18,59 @@ import org.jspecify.annotations.Nullable;
  * Any thread may add a class.
  */
 final class StaticState {
+  static final String DEFAULTS_DESCRIPTION = "a system property, the default locale or the default time zone";
+
   private final Map<Field, ObjectSnapshot> snapshots = new ConcurrentHashMap<>();
 
   /** Inspected later, because listing fields while a class is being defined loads other classes. */
   private final Queue<Class<?>> classesWithoutInitializer = new ConcurrentLinkedQueue<>();
 
-  /** The classes in which an earlier loader found a field that no snapshot can cover. */
-  private final Set<String> opaqueClassNames;
+  private final JobClassPath classPath;
 
+  /** The classes whose initializers have started but not returned. */
+  private final Set<Class<?>> initializingClasses = ConcurrentHashMap.newKeySet();
+
+  /** The classes whose initializers have returned, and those that have none. */
+  private final Set<Class<?>> initializedClasses = ConcurrentHashMap.newKeySet();
+
+  private final Queue<String> lazyLibraryUsers = new ConcurrentLinkedQueue<>();
   private volatile @Nullable String untrackedClassName;
+  private volatile @Nullable String changeSeenByInitializer;
 
-  StaticState(Set<String> opaqueClassNames) {
-    this.opaqueClassNames = opaqueClassNames;
+  StaticState(JobClassPath classPath) {
+    this.classPath = classPath;
+  }
+
+  void addInitializingClass(Class<?> type) {
+    initializingClasses.add(type);
+    if (isLazy(type)) {
+      checkStateOfInitializer();
+      if (classPath.initializerUsesLibrary(type.getName())) {
+        lazyLibraryUsers.add(type.getName());
+      }
+    }
   }
 
   void addInitializedClass(Class<?> type) {
-    if (opaqueClassNames.contains(type.getName())) {
+    if (isLazy(type)) {
+      checkStateOfInitializer();
+    }
+    if (classPath.opaqueClassNames.contains(type.getName())) {
       addUntrackedClass(type.getName());
     } else {
       addFields(type, true);
     }
+    initializedClasses.add(type);
+    initializingClasses.remove(type);
+  }
+
+  /** Names the classes whose initializers used a library in the middle of a task, in that order. */
+  List<String> listLazyLibraryUsers() {
+    return List.copyOf(lazyLibraryUsers);
   }
 
   void addClassWithoutInitializer(Class<?> type) {
+    initializedClasses.add(type);
     classesWithoutInitializer.add(type);
   }
 
@@ -48,8 +80,42 @@ final class StaticState {
 
   /** Names a static field, unless all provably have their initial values. */
   Optional<String> findPossibleChange() {
-    while (!classesWithoutInitializer.isEmpty()) {
-      addFields(classesWithoutInitializer.remove(), false);
+    // The JVM never repeats an initializer that has thrown.
+    initializingClasses.forEach(type -> addUntrackedClass(type.getName()));
+    return Optional.ofNullable(changeSeenByInitializer).or(this::findChangedField);
+  }
+
+  /** Excludes switch tables, and what is initialized with the job's class, before any task code. */
+  private boolean isLazy(Class<?> type) {
+    try {
+      Class<?> jobClass = Class.forName(classPath.jobClassName, false, type.getClassLoader());
+      return !type.isSynthetic()
+          && initializingClasses.stream().noneMatch(other -> !other.isInterface() && other.isAssignableFrom(jobClass));
+    } catch (ClassNotFoundException _) {
+      return true;
+    }
+  }
+
+  /** An initializer that reads or makes a change must run again, even if the task undoes it. */
+  private void checkStateOfInitializer() {
+    if (changeSeenByInitializer == null) {
+      Optional<String> change = classPath.hasChangedDefaults() ? Optional.of(DEFAULTS_DESCRIPTION) : findChangedField();
+      change.ifPresent(description -> changeSeenByInitializer = description);
+    }
+  }
+
+  /** Returns whether reading a static field of {@code type} runs no initializer of the job. */
+  private boolean isInitialized(@Nullable Class<?> type) {
+    return type == null
+        || !(type.getClassLoader() instanceof JobClassLoader)
+        || (initializedClasses.contains(type)
+            && isInitialized(type.getSuperclass())
+            && Arrays.stream(type.getInterfaces()).allMatch(this::isInitialized));
+  }
+
+  private Optional<String> findChangedField() {
+    for (Class<?> type; (type = classesWithoutInitializer.poll()) != null; ) {
+      addFields(type, false);
     }
     for (Map.Entry<Field, ObjectSnapshot> entry : snapshots.entrySet()) {
       Field field = entry.getKey();
@@ -75,12 +141,16 @@ final class StaticState {
         // The Eclipse compiler fills its tables for enum switches on first use.
         boolean isSwitchTable = field.isSynthetic() && field.getName().startsWith("$SWITCH_TABLE$");
         if (Modifier.isStatic(field.getModifiers()) && !isConstant && !isSwitchTable) {
+          if (!hasInitializer && !isInitialized(type)) {
+            addUntrackedClass(type.getName());
+            return;
+          }
           field.setAccessible(true);
           Object value = hasInitializer ? field.get(null) : getDefaultValue(field.getType());
           var snapshot = new ObjectSnapshot(value);
           snapshots.put(field, snapshot);
           if (!snapshot.isComplete()) {
-            opaqueClassNames.add(type.getName());
+            classPath.opaqueClassNames.add(type.getName());
           }
         }
       }

@@ -1,9 +1,9 @@
 package dev.millrace.engine.javajob;
 
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /** Defines a job's own classes, and records their initial static state. */
-final class TaskClassLoader extends ClassPathLoader implements Consumer<Class<?>> {
+final class TaskClassLoader extends ClassPathLoader implements BiConsumer<Class<?>, Boolean> {
   static {
     registerAsParallelCapable();
   }
@@ -14,15 +14,24 @@ final class TaskClassLoader extends ClassPathLoader implements Consumer<Class<?>
   TaskClassLoader(LibraryClassLoader libraries) {
     super(libraries.classPath);
     this.libraries = libraries;
-    staticState = new StaticState(classPath.opaqueClassNames);
+    staticState = new StaticState(classPath);
   }
 
   /**
-   * Called at the end of the initializer of {@code type}, by the code of {@link InitializerHook}.
+   * Called at the start and the end of the initializer of {@code type}, by the code of {@link InitializerHook}.
    */
   @Override
-  public void accept(Class<?> type) {
-    staticState.addInitializedClass(type);
+  public void accept(Class<?> type, Boolean hasEnded) {
+    if (hasEnded) {
+      staticState.addInitializedClass(type);
+    } else {
+      staticState.addInitializingClass(type);
+    }
+  }
+
+  @Override
+  void bindLibraries() {
+    libraries.bindLibraries();
   }
 
   /** Skips this loader's lock and parent for a library's or the JDK's class. */

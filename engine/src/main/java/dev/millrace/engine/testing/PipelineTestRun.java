@@ -61,9 +61,8 @@ final class PipelineTestRun implements SequentialPipeline.Environment {
                 directory);
     List<String> badRecords = new ArrayList<>();
     for (PipelineGraph.Stage stage : graph.stages()) {
-      // A saved line has the path, the offset and the reason before the record.
       readFiles(skipped.resolve(stage.name()))
-          .forEach(lines -> lines.forEach(line -> badRecords.add(line.split("\t", 4)[3])));
+          .forEach(lines -> lines.forEach(line -> addSavedLine(line, badRecords)));
     }
     Map<String, JobResult> results = new TreeMap<>();
     for (PipelineGraph.Stage stage : graph.stages()) {
@@ -103,6 +102,16 @@ final class PipelineTestRun implements SequentialPipeline.Environment {
           directory.resolve("artifacts"));
     } catch (ClassNotFoundException e) {
       throw new IOException("cannot load " + className, e);
+    }
+  }
+
+  /** A record's first line starts with a stage or a path in the random directory. */
+  private void addSavedLine(String line, List<String> badRecords) {
+    String[] fields = line.split("\t", 4);
+    if (fields.length == 4 && (fields[0].startsWith("stage:") || fields[0].contains("/" + directory.getFileName() + "/"))) {
+      badRecords.add(fields[3]);
+    } else {
+      badRecords.add(badRecords.removeLast() + "\n" + line);
     }
   }
 

@@ -250,4 +250,21 @@ class PipelineTest {
     assertThatThrownBy(new JobTester(Join.class).addLines("a")::runJob)
         .hasMessageContaining("only as a stage");
   }
+
+  static class PublishesPrices implements Pipeline {
+    @Override
+    public void define(Graph graph) {
+      graph.addStage("prices", Prices.class, graph.getInput()).publish();
+    }
+  }
+
+  @Test
+  void testerReturnsBadRecordsWithLineBreaks() {
+    String badRecord = "\"spring\n\na\tb\tc\td\",n/a";
+    JobTester tester =
+        JobTester.forPipeline(PublishesPrices.class)
+            .setMaxBadRecords(2)
+            .addInputFile("prices.csv", "word,amount\na,5\n" + badRecord + "\nb,x\n");
+    assertThat(tester.runPipeline().values()).singleElement().extracting(JobResult::badRecords).isEqualTo(List.of(badRecord, "b,x"));
+  }
 }

@@ -1,0 +1,55 @@
+package dev.millrace.cli.run;
+
+import dev.millrace.testsupport.ExpectedFailure;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.millrace.cli.Main;
+import dev.millrace.cli.support.Distribution;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JavaSemanticsTest extends LocalRunFixture {
+  private Path writeJob(String mapStatement) throws IOException {
+    writeInput("a", "x\n");
+    return writeFile(
+        "Keys.java",
+        """
+        import dev.millrace.api.*;
+        public class Keys implements Job<Text, Void> {
+          public void map(Line line, Emitter<Text, Void> output) { %s output.emit(line.getText(), null); }
+          public void reduce(Text key, Iterable<Void> values, Output output) { values.forEach(output::write); }
+        }
+        """
+            .formatted(mapStatement));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "documented-types-rejected", message = "value is null")
+  void voidValueHasNoColumn() throws IOException {
+    assertThat(computeParts(writeJob(""), "--output-header")).containsExactly("key\nx\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"System.exit(0);", "Runtime.getRuntime().halt(0);"})
+  @Timeout(120)
+  void jobThatEndsTheClientsJvmFails(String statement) throws Exception {
+    Stream<Object> command =
+        Stream.of(
+            Distribution.getJdkProgram("java"), "-XX:TieredStopAtLevel=1", "-cp", System.getProperty("java.class.path"),
+            Main.class.getName(), "run", writeJob(statement), "--sequential", "--input", input, "--output", output);
+    Process client =
+        new ProcessBuilder(command.map(Object::toString).toList()).redirectErrorStream(true).start();
+    assertThat(new String(client.getInputStream().readAllBytes(), UTF_8)).contains("the job called");
+    assertThat(client.waitFor()).isEqualTo(1);
+    assertThat(output).doesNotExist();
+    // The client's watchdog deletes the staging directory.
+    await().forever().until(() -> listNames(directory).size() == 2);
+  }
+}

@@ -1,0 +1,153 @@
+package dev.millrace.engine.bytecode;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Optional;
+import java.lang.invoke.MethodHandle;
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Hashtable;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Lets {@link TextChecks} read a job's collections and maps without running the job's code. */
+final class ContainerAccess {
+  /** Classes that compare by equals, and whose iterators call no overridable method. */
+  private static final List<Class<?>> ITERABLE_SUPERCLASSES =
+      List.of(ArrayList.class, ConcurrentHashMap.class, HashMap.class, HashSet.class, Hashtable.class);
+
+  private static final Set<String> READ_METHODS =
+      Set.of(
+          "iterator",
+          "listIterator",
+          "forEach",
+          "toArray",
+          "size",
+          "isEmpty",
+          "get",
+          "indexOf",
+          "contains",
+          "containsKey",
+          "keySet",
+          "entrySet",
+          "values",
+          "sequencedKeySet",
+          "sequencedValues",
+          "navigableKeySet",
+          "getKey",
+          "getValue");
+
+  private static final ClassValue<Boolean> HAS_STANDARD_READS =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return hasStandardReads(type);
+        }
+      };
+
+  private static final ClassValue<Set<String>> OVERRIDDEN_LOOKUPS =
+      new ClassValue<>() {
+        @Override
+        protected Set<String> computeValue(Class<?> type) {
+          return listOverriddenLookups(type);
+        }
+      };
+
+  private static final ClassValue<Optional<MethodHandle>> SUPER_ACCESSORS =
+      new ClassValue<>() {
+        @Override
+        protected Optional<MethodHandle> computeValue(Class<?> type) {
+          return findSuperAccessor(type);
+        }
+      };
+
+  private ContainerAccess() {}
+
+  /**
+   * Returns whether a call reaches the job's own method, which may convert the key.
+   *
+   * @param method a method's name, which the superclass's name and a dot precede in a super call
+   */
+  static boolean isOverridden(Object container, String method) {
+    return OVERRIDDEN_LOOKUPS.get(container.getClass()).contains(method);
+  }
+
+  /** Iterates over a subclass's elements or keys as its superclass does; null if it cannot. */
+  static @Nullable Iterator<?> iterateWithoutOverrides(Object container) {
+    MethodHandle accessor = SUPER_ACCESSORS.get(container.getClass()).orElse(null);
+    try {
+      Object result = accessor == null ? null : accessor.invoke(container);
+      return result instanceof Set<?> keys ? keys.iterator() : (Iterator<?>) result;
+    } catch (Error error) {
+      throw error;
+    } catch (Throwable _) {
+      return null; // Another thread of the job is changing it.
+    }
+  }
+
+  private static Optional<MethodHandle> findSuperAccessor(Class<?> type) {
+    if (ITERABLE_SUPERCLASSES.stream().noneMatch(superclass -> superclass.isAssignableFrom(type))) {
+      return Optional.empty();
+    }
+    if (!isStandardClass(type.getSuperclass())) {
+      return findSuperAccessor(type.getSuperclass());
+    }
+    boolean isMap = Map.class.isAssignableFrom(type);
+    try {
+      return Optional.of(
+          MethodHandles.privateLookupIn(type, MethodHandles.lookup())
+              .findSpecial(type.getSuperclass(), isMap ? "keySet" : "iterator", MethodType.methodType(isMap ? Set.class : Iterator.class), type));
+    } catch (ReflectiveOperationException _) {
+      return Optional.empty();
+    }
+  }
+
+  static boolean isStandard(Object container) {
+    return HAS_STANDARD_READS.get(container.getClass());
+  }
+
+  /** Reading a collection through the job's own methods could have side effects. */
+  private static boolean hasStandardReads(Class<?> type) {
+    if (isStandardClass(type)) {
+      return type != Object.class && type != Record.class;
+    }
+    try {
+      return Arrays.stream(type.getDeclaredMethods())
+              .noneMatch(method -> READ_METHODS.contains(method.getName()))
+          && hasStandardReads(type.getSuperclass());
+    } catch (LinkageError _) {
+      return false;
+    }
+  }
+
+  private static boolean isStandardClass(Class<?> type) {
+    return type.getName().matches("(java|com\\.google|kotlin)\\..*");
+  }
+
+  private static Set<String> listOverriddenLookups(Class<?> type) {
+    Set<String> calls = new HashSet<>();
+    List<String> qualifiers = new ArrayList<>(List.of(""));
+    try {
+      for (Class<?> owner = type; !isStandardClass(owner); owner = owner.getSuperclass()) {
+        qualifiers.add(owner.getName() + ".");
+        for (Method method : owner.getDeclaredMethods()) {
+          Class<?>[] parameters = method.getParameterTypes();
+          if (parameters.length > 0 && parameters[0].isAssignableFrom(Collection.class)) {
+            qualifiers.forEach(qualifier -> calls.add(qualifier + method.getName()));
+          }
+        }
+      }
+    } catch (LinkageError _) {
+      calls.addAll(READ_METHODS); // A method's signature names a class that the jar lacks.
+    }
+    return calls;
+  }
+}

@@ -1,0 +1,83 @@
+package dev.millrace.engine.bytecode;
+
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.constantpool.MethodHandleEntry;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Follows the calls of an own class's static initializer through the own classes. */
+public final class InitializerCalls {
+  /** Arrays, the JDK, the API, and libraries in whose static fields a task stores nothing. */
+  private static final Pattern STATELESS_OWNER =
+      Pattern.compile(
+          "\\[|(javax?|jdk|dev/millrace/api|kotlin|scala|com/google/(common|protobuf)"
+              + "|org/(slf4j|apache/logging|apache/commons/logging))/");
+
+  /** {@code signature} is the member's name and descriptor. */
+  private record Member(String owner, String signature) {}
+
+  private InitializerCalls() {}
+
+  /**
+   * Returns whether the initializer of {@code className} may read or change a library's state.
+   *
+   * @param classes finds a class by its internal name
+   */
+  public static boolean usesLibrary(
+      String className, OwnClasses ownClasses, Function<String, Optional<ClassModel>> classes) {
+    Queue<Member> pending = new ArrayDeque<>(List.of(new Member(className.replace('.', '/'), "<clinit>()V")));
+    Set<Member> visited = new HashSet<>();
+    while (!pending.isEmpty()) {
+      Member member = pending.remove();
+      if (visited.add(member) && !STATELESS_OWNER.matcher(member.owner()).lookingAt()) {
+        Optional<ClassModel> model = classes.apply(member.owner());
+        if (model.isPresent() && !ownClasses.contains(member.owner())) {
+          return true;
+        }
+        model.ifPresent(owner -> listSuccessors(owner, member.signature()).forEach(pending::add));
+      }
+    }
+    return false;
+  }
+
+  /** Lists the members that a method uses, or the superclass's member if it is inherited. */
+  private static Stream<Member> listSuccessors(ClassModel owner, String signature) {
+    for (MethodModel method : owner.methods()) {
+      if (signature.equals(method.methodName().stringValue() + method.methodType())) {
+        return JarClasses.getInstructions(method).stream()
+            .flatMap(InitializerCalls::listReferences)
+            .map(used -> new Member(used.owner().asInternalName(), used.name().stringValue() + used.type()));
+      }
+    }
+    boolean isField =
+        owner.fields().stream().anyMatch(field -> signature.equals(field.fieldName().stringValue() + field.fieldType()));
+    return isField
+        ? Stream.of()
+        : owner.superclass().map(parent -> new Member(parent.asInternalName(), signature)).stream();
+  }
+
+  private static Stream<MemberRefEntry> listReferences(CodeElement element) {
+    return switch (element) {
+      case InvokeInstruction call -> Stream.of(call.method());
+      case FieldInstruction access -> Stream.of(access.field());
+      case InvokeDynamicInstruction call ->
+          call.invokedynamic().bootstrap().arguments().stream()
+              .filter(MethodHandleEntry.class::isInstance)
+              .map(argument -> ((MethodHandleEntry) argument).reference());
+      default -> Stream.of();
+    };
+  }
+}
