@@ -25,6 +25,11 @@ public interface Output {
     write(String.valueOf(value));
   }
 
+  /** Writes a row that holds only the key, because a {@code Void} has no column. */
+  default void write(Void value) {
+    write();
+  }
+
   /** Writes a value of any type that {@link Mapper} lists, not only the job's value type. */
   void write(Object value);
 

@@ -1,6 +1,5 @@
 package dev.millrace.cli;
 
-import dev.millrace.cli.support.ExitGuard;
 import dev.millrace.cli.admin.DrainCommand;
 import dev.millrace.cli.admin.TokenCommand;
 import dev.millrace.cli.admin.UiCommand;
@@ -24,6 +23,7 @@ import dev.millrace.cli.run.RunCommand;
 import dev.millrace.cli.streaming.StreamingCommand;
 import dev.millrace.cli.support.Distribution;
 import dev.millrace.cli.support.ErrorPrinter;
+import dev.millrace.cli.support.ExitGuard;
 import dev.millrace.cli.support.PathConverter;
 import java.nio.file.Path;
 import java.util.List;

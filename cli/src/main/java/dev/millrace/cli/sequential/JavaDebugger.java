@@ -1,11 +1,11 @@
 package dev.millrace.cli.sequential;
 
-import dev.millrace.cli.support.ExitGuard;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.millrace.cli.submit.JobDefinition;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.Distribution;
 import dev.millrace.cli.support.ExitCode;
+import dev.millrace.cli.support.ExitGuard;
 import dev.millrace.cli.support.Formats;
 import dev.millrace.engine.program.TaskFailure;
 import java.io.File;
@@ -25,7 +25,8 @@ public final class JavaDebugger {
   /** Takes a file with a job definition, and the location of a record. */
   public static void main(String[] arguments) throws IOException {
     var definition = new ObjectMapper().readValue(new File(arguments[0]), JobDefinition.class);
-    try (var _ = ExitGuard.installHook(); var job = new SequentialJob(definition)) {
+    try (var _ = ExitGuard.installHook();
+        var job = new SequentialJob(definition)) {
       System.err.print(
           Formats.escapeControlCharacters(SplitReplay.replaySplit(job, arguments[1]).formatText()));
     } catch (TaskFailure | CommandException e) {

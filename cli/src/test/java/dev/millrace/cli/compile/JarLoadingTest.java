@@ -1,8 +1,5 @@
 package dev.millrace.cli.compile;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.Locale;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,9 +20,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -273,15 +273,17 @@ class JarLoadingTest {
           }
           return digits;
         }
-        """;
-    assertThat(evaluateInTasks(members.formatted(cases), "concatenate()")).containsOnly(317492L);
+        """
+            .formatted(cases);
+    assertThat(evaluateInTasks(members, "concatenate()")).containsOnly(317492L);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"Map.of(1, 2, 3, 4)", "Set.of(1, 2)", "Map.of(1, 2, 3, 4).keySet()"})
   void immutableCollectionHasAClassOfTheJdk(String collection) throws Exception {
     String loadedClass = "Class.forName(" + collection + ".getClass().getName())";
-    assertThat(evaluateInTasks("", loadedClass + ".getClassLoader() == null ? 1 : 2")).containsOnly(1L);
+    assertThat(evaluateInTasks("", loadedClass + ".getClassLoader() == null ? 1 : 2"))
+        .containsOnly(1L);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.millrace.cli.compile;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LibrariesTest {
   private static final String JOB =
@@ -113,7 +113,8 @@ class LibrariesTest {
                 .formatted(lookup));
     try (FileSystem entries = FileSystems.newFileSystem(library)) {
       Path services = Files.createDirectories(entries.getPath("META-INF/services"));
-      Files.writeString(services.resolve("java.lang.Cloneable"), "com.acme.jobs.Count$Plugin # a.b\n");
+      Files.writeString(
+          services.resolve("java.lang.Cloneable"), "com.acme.jobs.Count$Plugin # a.b\n");
     }
     String job =
         JOB.formatted(
@@ -147,7 +148,8 @@ class LibrariesTest {
         static class Holder { static final long VALUE = readValue(); }
         public void setUp(JobContext context) { org.other.Library.value = context.getTaskIndex() + 1; }
         """;
-    assertThat(runTasks(JOB.formatted(members, "Holder.VALUE"), library)).containsExactly(1L, 2L, 3L);
+    assertThat(runTasks(JOB.formatted(members, "Holder.VALUE"), library))
+        .containsExactly(1L, 2L, 3L);
   }
 
   @Test

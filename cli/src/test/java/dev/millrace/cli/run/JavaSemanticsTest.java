@@ -1,6 +1,5 @@
 package dev.millrace.cli.run;
 
-import dev.millrace.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -31,7 +30,6 @@ class JavaSemanticsTest extends LocalRunFixture {
   }
 
   @Test
-  @ExpectedFailure(bug = "documented-types-rejected", message = "value is null")
   void voidValueHasNoColumn() throws IOException {
     assertThat(computeParts(writeJob(""), "--output-header")).containsExactly("key\nx\n");
   }
@@ -42,11 +40,24 @@ class JavaSemanticsTest extends LocalRunFixture {
   void jobThatEndsTheClientsJvmFails(String statement) throws Exception {
     Stream<Object> command =
         Stream.of(
-            Distribution.getJdkProgram("java"), "-XX:TieredStopAtLevel=1", "-cp", System.getProperty("java.class.path"),
-            Main.class.getName(), "run", writeJob(statement), "--sequential", "--input", input, "--output", output);
+            Distribution.getJdkProgram("java"),
+            "-XX:TieredStopAtLevel=1",
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName(),
+            "run",
+            writeJob(statement),
+            "--sequential",
+            "--input",
+            input,
+            "--output",
+            output);
     Process client =
-        new ProcessBuilder(command.map(Object::toString).toList()).redirectErrorStream(true).start();
-    assertThat(new String(client.getInputStream().readAllBytes(), UTF_8)).contains("the job called");
+        new ProcessBuilder(command.map(Object::toString).toList())
+            .redirectErrorStream(true)
+            .start();
+    assertThat(new String(client.getInputStream().readAllBytes(), UTF_8))
+        .contains("the job called");
     assertThat(client.waitFor()).isEqualTo(1);
     assertThat(output).doesNotExist();
     // The client's watchdog deletes the staging directory.

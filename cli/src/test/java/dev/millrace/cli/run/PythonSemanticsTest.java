@@ -234,14 +234,19 @@ class PythonSemanticsTest extends LocalRunFixture {
 
   @Test
   void keywordOnlyContextIsPassed() throws IOException {
-    Path job = writeFile("job.py", "def map(line, *, context=None): yield line, context.parameters['rate']\n");
+    Path job =
+        writeFile(
+            "job.py", "def map(line, *, context=None): yield line, context.parameters['rate']\n");
     assertThat(computeParts(job, "--param=rate=3", "--reducers=0")).containsExactly("x\t3\n");
   }
 
   @Test
   void similarOutputColumnsKeepTheirNames() throws IOException {
-    Path job = writeFile("job.py", "OUTPUT_COLUMNS = {'id': str, '_id': int}\ndef map(line): yield line, 1\n");
-    assertThat(computeParts(job, "--output-header", "--reducers=0")).containsExactly("id\t_id\nx\t1\n");
+    Path job =
+        writeFile(
+            "job.py", "OUTPUT_COLUMNS = {'id': str, '_id': int}\ndef map(line): yield line, 1\n");
+    assertThat(computeParts(job, "--output-header", "--reducers=0"))
+        .containsExactly("id\t_id\nx\t1\n");
   }
 
   @Test

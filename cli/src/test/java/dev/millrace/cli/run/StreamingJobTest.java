@@ -1,13 +1,13 @@
 package dev.millrace.cli.run;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StreamingJobTest extends LocalRunFixture {
   private static final String SUM =
@@ -132,7 +132,11 @@ class StreamingJobTest extends LocalRunFixture {
     writeInput("a", "9\t2\n10\t2\n9\t1\n10\t1\n10\t3\n");
     assertThat(
             computeParts(
-                "--key-fields=2", "--partition-fields=1", "--total-order", "--reducers=2", "--sort=" + sort))
+                "--key-fields=2",
+                "--partition-fields=1",
+                "--total-order",
+                "--reducers=2",
+                "--sort=" + sort))
         .map(part -> part.replace("\t\n", " ").replace('\t', ':').strip())
         .containsExactly(firstPart, secondPart);
   }
@@ -142,7 +146,12 @@ class StreamingJobTest extends LocalRunFixture {
     writeInput("a", "a\t1\n");
     assertThat(
             captureError(
-                1, "--key-fields=2", "--partition-fields=1", "--total-order", "--reducers=2", "--sort=-k2,2"))
+                1,
+                "--key-fields=2",
+                "--partition-fields=1",
+                "--total-order",
+                "--reducers=2",
+                "--sort=-k2,2"))
         .contains("--total-order");
   }
 }

@@ -1,28 +1,29 @@
 package dev.millrace.engine.bytecode;
 
+import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Optional;
-import java.lang.invoke.MethodHandle;
-import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Hashtable;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Lets {@link TextChecks} read a job's collections and maps without running the job's code. */
 final class ContainerAccess {
   /** Classes that compare by equals, and whose iterators call no overridable method. */
   private static final List<Class<?>> ITERABLE_SUPERCLASSES =
-      List.of(ArrayList.class, ConcurrentHashMap.class, HashMap.class, HashSet.class, Hashtable.class);
+      List.of(
+          ArrayList.class, ConcurrentHashMap.class, HashMap.class, HashSet.class, Hashtable.class);
 
   private static final Set<String> READ_METHODS =
       Set.of(
@@ -104,7 +105,11 @@ final class ContainerAccess {
     try {
       return Optional.of(
           MethodHandles.privateLookupIn(type, MethodHandles.lookup())
-              .findSpecial(type.getSuperclass(), isMap ? "keySet" : "iterator", MethodType.methodType(isMap ? Set.class : Iterator.class), type));
+              .findSpecial(
+                  type.getSuperclass(),
+                  isMap ? "keySet" : "iterator",
+                  MethodType.methodType(isMap ? Set.class : Iterator.class),
+                  type));
     } catch (ReflectiveOperationException _) {
       return Optional.empty();
     }

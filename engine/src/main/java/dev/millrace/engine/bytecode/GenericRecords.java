@@ -40,7 +40,8 @@ final class GenericRecords {
 
   /** Returns a record of the class of {@code model}, or null if it rejects {@code components}. */
   static @Nullable Object createRecord(Record model, List<?> components) {
-    Class<?>[] types = FIELDS.get(model.getClass()).stream().map(Field::getType).toArray(Class<?>[]::new);
+    Class<?>[] types =
+        FIELDS.get(model.getClass()).stream().map(Field::getType).toArray(Class<?>[]::new);
     try {
       Constructor<?> constructor = model.getClass().getDeclaredConstructor(types);
       constructor.setAccessible(true);
@@ -54,7 +55,9 @@ final class GenericRecords {
     List<Field> fields = new ArrayList<>();
     try {
       // The compiler makes the equals that it generates final.
-      if (type.isRecord() && isGeneric(type) && Modifier.isFinal(type.getMethod("equals", Object.class).getModifiers())) {
+      if (type.isRecord()
+          && isGeneric(type)
+          && Modifier.isFinal(type.getMethod("equals", Object.class).getModifiers())) {
         for (RecordComponent component : type.getRecordComponents()) {
           fields.add(type.getDeclaredField(component.getName()));
           fields.getLast().setAccessible(true);
@@ -70,6 +73,7 @@ final class GenericRecords {
     return type.getTypeParameters().length > 0
         || Arrays.stream(type.getRecordComponents())
             .map(RecordComponent::getType)
-            .anyMatch(component -> component != String.class && component.isAssignableFrom(String.class));
+            .anyMatch(
+                component -> component != String.class && component.isAssignableFrom(String.class));
   }
 }

@@ -13,9 +13,14 @@ public final class HaltCalls {
   public static byte[] rewriteClass(byte[] classFile) {
     return InstructionRewriter.rewriteCalls(
         classFile,
-        method -> method.name().equalsString("halt") && method.owner().name().equalsString("java/lang/Runtime"),
+        method ->
+            method.name().equalsString("halt")
+                && method.owner().name().equalsString("java/lang/Runtime"),
         (code, call) ->
-            code.invokestatic(ClassDesc.of(HaltCalls.class.getName()), "replaceSuccessStatus", MethodTypeDesc.of(CD_int, CD_int))
+            code.invokestatic(
+                    ClassDesc.of(HaltCalls.class.getName()),
+                    "replaceSuccessStatus",
+                    MethodTypeDesc.of(CD_int, CD_int))
                 .with(call));
   }
 

@@ -38,7 +38,8 @@ public final class InitializerCalls {
    */
   public static boolean usesLibrary(
       String className, OwnClasses ownClasses, Function<String, Optional<ClassModel>> classes) {
-    Queue<Member> pending = new ArrayDeque<>(List.of(new Member(className.replace('.', '/'), "<clinit>()V")));
+    Queue<Member> pending =
+        new ArrayDeque<>(List.of(new Member(className.replace('.', '/'), "<clinit>()V")));
     Set<Member> visited = new HashSet<>();
     while (!pending.isEmpty()) {
       Member member = pending.remove();
@@ -59,11 +60,16 @@ public final class InitializerCalls {
       if (signature.equals(method.methodName().stringValue() + method.methodType())) {
         return JarClasses.getInstructions(method).stream()
             .flatMap(InitializerCalls::listReferences)
-            .map(used -> new Member(used.owner().asInternalName(), used.name().stringValue() + used.type()));
+            .map(
+                used ->
+                    new Member(
+                        used.owner().asInternalName(), used.name().stringValue() + used.type()));
       }
     }
     boolean isField =
-        owner.fields().stream().anyMatch(field -> signature.equals(field.fieldName().stringValue() + field.fieldType()));
+        owner.fields().stream()
+            .anyMatch(
+                field -> signature.equals(field.fieldName().stringValue() + field.fieldType()));
     return isField
         ? Stream.of()
         : owner.superclass().map(parent -> new Member(parent.asInternalName(), signature)).stream();

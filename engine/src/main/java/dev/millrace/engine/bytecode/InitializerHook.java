@@ -1,6 +1,5 @@
 package dev.millrace.engine.bytecode;
 
-import java.lang.classfile.CodeTransform;
 import static java.lang.constant.ConstantDescs.CD_Boolean;
 import static java.lang.constant.ConstantDescs.CD_Class;
 import static java.lang.constant.ConstantDescs.CD_MethodHandles;
@@ -13,6 +12,7 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
@@ -20,7 +20,10 @@ import java.lang.constant.MethodTypeDesc;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 
-/** Makes a class's initializer start and end by calling its loader, a {@link BiConsumer}, with the class and whether the initializer has ended. */
+/**
+ * Makes a class's initializer start and end by calling its loader, a {@link BiConsumer}, with the
+ * class and whether the initializer has ended.
+ */
 public final class InitializerHook {
   private static final ClassDesc CLASS_LOADER = ClassDesc.of(ClassLoader.class.getName());
   private static final ClassDesc CONSUMER = ClassDesc.of(BiConsumer.class.getName());

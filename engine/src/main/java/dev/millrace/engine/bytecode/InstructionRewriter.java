@@ -1,7 +1,5 @@
 package dev.millrace.engine.bytecode;
 
-import java.lang.classfile.instruction.InvokeInstruction;
-import java.util.function.BiConsumer;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
@@ -13,15 +11,20 @@ import java.lang.classfile.MethodModel;
 import java.lang.classfile.attribute.StackMapTableAttribute;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
  * Rewrites instructions without computing stack maps, which would need classes that a jar may lack.
- * A replacement therefore has no branch, and leaves the same types on the stack as the original.
- * A jump is not widened either, because that adds a branch.
+ * A replacement therefore has no branch, and leaves the same types on the stack as the original. A
+ * jump is not widened either, because that adds a branch.
  */
 public final class InstructionRewriter {
-  private static final ClassFile CONTEXT = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS, ClassFile.ShortJumpsOption.FAIL_ON_SHORT_JUMPS);
+  private static final ClassFile CONTEXT =
+      ClassFile.of(
+          ClassFile.StackMapsOption.DROP_STACK_MAPS,
+          ClassFile.ShortJumpsOption.FAIL_ON_SHORT_JUMPS);
 
   private InstructionRewriter() {}
 
@@ -37,7 +40,9 @@ public final class InstructionRewriter {
 
   /** Replaces each matching call. Returns {@code classFile} itself if it has none. */
   public static byte[] rewriteCalls(
-      byte[] classFile, Predicate<MemberRefEntry> filter, BiConsumer<CodeBuilder, InvokeInstruction> replacement) {
+      byte[] classFile,
+      Predicate<MemberRefEntry> filter,
+      BiConsumer<CodeBuilder, InvokeInstruction> replacement) {
     ClassModel model = ClassFile.of().parse(classFile);
     CodeTransform rewriter =
         (code, element) -> {
@@ -47,7 +52,9 @@ public final class InstructionRewriter {
             code.with(element);
           }
         };
-    return refersTo(model, filter) ? applyTransform(model, createTransform(_ -> true, rewriter)) : classFile;
+    return refersTo(model, filter)
+        ? applyTransform(model, createTransform(_ -> true, rewriter))
+        : classFile;
   }
 
   /** Returns a transform that passes the code of the selected methods through {@code rewriter}. */

@@ -31,7 +31,7 @@ public final class OutputCalls {
       CallSites.Operand argument = call.operands().get(index + 1);
       if (parameter.isArray()) {
         types.addAll(requireNonNullElse(argument.elements(), UNKNOWN_TYPES));
-      } else {
+      } else if (!parameter.equals(ConstantDescs.CD_Void)) {
         types.add(parameter.isPrimitive() ? parameter : argument.type());
       }
     }

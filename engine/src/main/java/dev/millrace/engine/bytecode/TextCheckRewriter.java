@@ -1,11 +1,9 @@
 package dev.millrace.engine.bytecode;
 
-import java.util.function.Predicate;
-import java.lang.classfile.MethodModel;
-import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_Collection;
 import static java.lang.constant.ConstantDescs.CD_Map;
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_void;
 
@@ -13,6 +11,7 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.MethodHandleEntry;
@@ -25,6 +24,7 @@ import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -150,7 +150,10 @@ public final class TextCheckRewriter {
       } else {
         code.dup2();
       }
-      String qualifier = call.opcode() == Opcode.INVOKESPECIAL ? call.owner().asInternalName().replace('/', '.') + "." : "";
+      String qualifier =
+          call.opcode() == Opcode.INVOKESPECIAL
+              ? call.owner().asInternalName().replace('/', '.') + "."
+              : "";
       code.loadConstant(qualifier + call.name())
           .invokestatic(CHECKS, lookupCheck, CHECK_TYPE.insertParameterTypes(2, CD_String));
     }

@@ -1,7 +1,7 @@
 package dev.millrace.engine.bytecode;
 
-import java.util.ConcurrentModificationException;
 import static dev.millrace.engine.bytecode.ContainerAccess.isStandard;
+
 import dev.millrace.api.Text;
 import dev.millrace.api.internal.Utf8;
 import java.nio.charset.StandardCharsets;
@@ -9,12 +9,12 @@ import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.ConcurrentModificationException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +58,8 @@ public final class TextChecks {
     }
   }
 
-  /** Checks a lookup among the elements of a collection or the keys of a map.
+  /**
+   * Checks a lookup among the elements of a collection or the keys of a map.
    *
    * @param method the call, as {@link ContainerAccess#isOverridden} takes it
    */
@@ -67,7 +68,9 @@ public final class TextChecks {
     if (keyType != 0 && container != null) {
       int fingerprint = System.identityHashCode(container) + keyType * 0x9E3779B9;
       int index = getCacheIndex(container);
-      if (AGREEING_FINGERPRINTS[index] != fingerprint && !ContainerAccess.isOverridden(container, method) && inspectLookup(container, key)) {
+      if (AGREEING_FINGERPRINTS[index] != fingerprint
+          && !ContainerAccess.isOverridden(container, method)
+          && inspectLookup(container, key)) {
         AGREEING_FINGERPRINTS[index] = fingerprint;
       }
     }
@@ -83,16 +86,20 @@ public final class TextChecks {
   }
 
   public static void checkValueLookup(@Nullable Object map, @Nullable Object value, String method) {
-    if (map instanceof Map<?, ?> entries && isStandard(entries) && !ContainerAccess.isOverridden(entries, method)) {
+    if (map instanceof Map<?, ?> entries
+        && isStandard(entries)
+        && !ContainerAccess.isOverridden(entries, method)) {
       checkLookup(entries.values(), value, "contains");
     }
   }
 
   /** Checks {@code containsAll}, {@code removeAll}, {@code retainAll} and {@code disjoint}. */
-  public static void checkBulkLookup(@Nullable Object container, @Nullable Object keys, String method) {
+  public static void checkBulkLookup(
+      @Nullable Object container, @Nullable Object keys, String method) {
     if (container instanceof Collection<?> elements
         && keys instanceof Collection<?> keyElements
-        && convertLike(findFirstElement(keyElements), findFirstElement(elements), 0) != null && !ContainerAccess.isOverridden(elements, method)) {
+        && convertLike(findFirstElement(keyElements), findFirstElement(elements), 0) != null
+        && !ContainerAccess.isOverridden(elements, method)) {
       keyElements.forEach(key -> inspectLookup(container, key));
     }
   }
@@ -191,7 +198,11 @@ public final class TextChecks {
     int hash = 0;
     for (int index = 0; components != null && index < components.size(); index++) {
       Object component = components.get(index);
-      hash = 3 * hash + (component instanceof Text ? 1 : component instanceof String ? 2 : hashComponentTypes(component, depth + 1));
+      hash =
+          3 * hash
+              + (component instanceof Text
+                  ? 1
+                  : component instanceof String ? 2 : hashComponentTypes(component, depth + 1));
     }
     return components == null || hash == 0
         ? 0
@@ -202,7 +213,8 @@ public final class TextChecks {
    * Returns {@code value} with a Text wherever {@code model} has one and a String wherever it has
    * one, or null if it needs no such change.
    */
-  private static @Nullable Object convertLike(@Nullable Object value, @Nullable Object model, int depth) {
+  private static @Nullable Object convertLike(
+      @Nullable Object value, @Nullable Object model, int depth) {
     if (value instanceof Text || value instanceof String) {
       return convertScalar(value, model);
     }

@@ -2,7 +2,6 @@ package dev.millrace.engine.codec;
 
 import dev.millrace.engine.table.ColumnNames;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -33,11 +32,21 @@ public record TableSchema(List<String> names, List<EncodedColumn> columns) {
   private static List<Integer> findCollisions(List<String> names, List<EncodedColumn> columns) {
     List<String> normalized = names.stream().map(ColumnNames::normalizeName).toList();
     List<String> parents =
-        columns.stream().map(column -> column.type().name()).map(path -> path.substring(0, path.lastIndexOf('.') + 1)).toList();
+        columns.stream()
+            .map(column -> column.type().name())
+            .map(path -> path.substring(0, path.lastIndexOf('.') + 1))
+            .toList();
     return IntStream.range(0, names.size())
-        .filter(index -> IntStream.range(0, names.size())
-            .filter(other -> other != index && normalized.get(other).equals(normalized.get(index)))
-            .anyMatch(other -> names.get(other).equals(names.get(index)) || !parents.get(other).equals(parents.get(index))))
+        .filter(
+            index ->
+                IntStream.range(0, names.size())
+                    .filter(
+                        other ->
+                            other != index && normalized.get(other).equals(normalized.get(index)))
+                    .anyMatch(
+                        other ->
+                            names.get(other).equals(names.get(index))
+                                || !parents.get(other).equals(parents.get(index))))
         .boxed()
         .toList();
   }

@@ -1,11 +1,5 @@
 package dev.millrace.engine.collection;
 
-import org.jspecify.annotations.Nullable;
-import java.lang.constant.MethodHandleDesc;
-import java.lang.constant.ConstantDesc;
-import java.lang.classfile.CodeTransform;
-import java.lang.classfile.MethodModel;
-import java.lang.invoke.SerializedLambda;
 import static java.lang.constant.ConstantDescs.CD_Class;
 import static java.lang.constant.ConstantDescs.CD_Enum;
 import static java.lang.constant.ConstantDescs.CD_void;
@@ -17,16 +11,21 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.MethodModel;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.MethodHandleEntry;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.DynamicCallSiteDesc;
+import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
-import java.lang.reflect.Executable;
+import java.lang.invoke.SerializedLambda;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fixes the orders that Java leaves open and that differ between JVMs: those of {@code Set.of} and
@@ -58,15 +57,18 @@ public final class OrderRewriter {
       return classFile;
     }
     var rewriter = new OrderRewriter(model);
-    byte[] rewritten = InstructionRewriter.applyTransform(
-        model,
-        InstructionRewriter.createTransform(_ -> true, rewriter::rewriteInstruction)
-            .andThen(ClassTransform.endHandler(rewriter.bridges::addBridges)));
+    byte[] rewritten =
+        InstructionRewriter.applyTransform(
+            model,
+            InstructionRewriter.createTransform(_ -> true, rewriter::rewriteInstruction)
+                .andThen(ClassTransform.endHandler(rewriter.bridges::addBridges)));
     return model.methods().stream().noneMatch(OrderRewriter::isDeserializer)
         ? rewritten
         : InstructionRewriter.applyTransform(
             ClassFile.of().parse(rewritten),
-            InstructionRewriter.createTransform(OrderRewriter::isDeserializer, new DeserializerRewriter(model.thisClass().asSymbol())));
+            InstructionRewriter.createTransform(
+                OrderRewriter::isDeserializer,
+                new DeserializerRewriter(model.thisClass().asSymbol())));
   }
 
   private void rewriteInstruction(CodeBuilder builder, CodeElement element) {
@@ -77,7 +79,10 @@ public final class OrderRewriter {
               .aload(0)
               .invokestatic(ENUM_HASHES, "assignHash", MethodTypeDesc.of(CD_void, CD_Enum));
       case InvokeInstruction call when listsMembers(call.method()) ->
-          builder.invokestatic(FactoryBridges.FACTORIES, call.name().stringValue(), call.typeSymbol().insertParameterTypes(0, CD_Class));
+          builder.invokestatic(
+              FactoryBridges.FACTORIES,
+              call.name().stringValue(),
+              call.typeSymbol().insertParameterTypes(0, CD_Class));
       case InvokeInstruction call when bridges.isFactory(call.method()) -> {
         DirectMethodHandleDesc bridge = bridges.describeBridge(call.method());
         builder.invokestatic(
@@ -97,7 +102,8 @@ public final class OrderRewriter {
     ConstantDesc[] arguments = call.bootstrapArgs().toArray(ConstantDesc[]::new);
     arguments[1] = replacement;
     builder.invokedynamic(
-        DynamicCallSiteDesc.of(call.bootstrapMethod(), call.name().stringValue(), call.typeSymbol(), arguments));
+        DynamicCallSiteDesc.of(
+            call.bootstrapMethod(), call.name().stringValue(), call.typeSymbol(), arguments));
   }
 
   private @Nullable DirectMethodHandleDesc findReplacement(InvokeDynamicInstruction call) {
@@ -105,14 +111,20 @@ public final class OrderRewriter {
     boolean isPlain = bootstrapName.equals("metafactory");
     if (!(isPlain || bootstrapName.equals("altMetafactory"))
         || call.bootstrapArgs().size() < 3
-        || !(call.invokedynamic().bootstrap().arguments().get(1) instanceof MethodHandleEntry target)) {
+        || !(call.invokedynamic().bootstrap().arguments().get(1)
+            instanceof MethodHandleEntry target)) {
       return null;
     }
     if (isPlain && listsMembers(target.reference())) {
       return MethodHandleDesc.ofMethod(
-          DirectMethodHandleDesc.Kind.STATIC, FactoryBridges.FACTORIES, target.asSymbol().methodName(), target.asSymbol().invocationType());
+          DirectMethodHandleDesc.Kind.STATIC,
+          FactoryBridges.FACTORIES,
+          target.asSymbol().methodName(),
+          target.asSymbol().invocationType());
     }
-    return bridges.isFactory(target.reference()) ? bridges.describeBridge(target.reference()) : null;
+    return bridges.isFactory(target.reference())
+        ? bridges.describeBridge(target.reference())
+        : null;
   }
 
   private static boolean isDeserializer(MethodModel method) {
@@ -125,7 +137,10 @@ public final class OrderRewriter {
       builder
           .aload(0)
           .loadConstant(thisClass)
-          .invokestatic(FactoryBridges.FACTORIES, "restoreFactory", MethodTypeDesc.of(SERIALIZED_LAMBDA, SERIALIZED_LAMBDA, CD_Class))
+          .invokestatic(
+              FactoryBridges.FACTORIES,
+              "restoreFactory",
+              MethodTypeDesc.of(SERIALIZED_LAMBDA, SERIALIZED_LAMBDA, CD_Class))
           .astore(0);
     }
 

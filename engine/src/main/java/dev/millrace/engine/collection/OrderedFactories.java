@@ -1,12 +1,12 @@
 package dev.millrace.engine.collection;
 
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Method;
 import java.lang.invoke.SerializedLambda;
-import java.util.Collections;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
+import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Map;
@@ -57,7 +57,8 @@ public final class OrderedFactories {
   }
 
   public static <K, V> Map<K, V> copyOf(Map<K, V> source) {
-    return source.getClass() == MAP_WRAPPER && source.values().spliterator() instanceof OrderedSpliterator
+    return source.getClass() == MAP_WRAPPER
+            && source.values().spliterator() instanceof OrderedSpliterator
         ? source
         : ofEntries(source.entrySet().toArray(new Map.Entry<?, ?>[0]));
   }

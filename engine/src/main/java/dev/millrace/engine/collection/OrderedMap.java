@@ -1,8 +1,7 @@
 package dev.millrace.engine.collection;
 
-import java.util.Spliterator;
-import java.util.AbstractCollection;
 import java.io.Serializable;
+import java.util.AbstractCollection;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -11,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.Spliterator;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable map without nulls that iterates in insertion order. */

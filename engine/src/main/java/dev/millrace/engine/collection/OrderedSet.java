@@ -67,7 +67,8 @@ final class OrderedSet<E> extends ImmutableSet<E> implements Serializable {
 
   @Override
   public Spliterator<E> spliterator() {
-    return new OrderedSpliterator<>(Spliterators.spliterator(elements, Spliterator.ORDERED | Spliterator.DISTINCT));
+    return new OrderedSpliterator<>(
+        Spliterators.spliterator(elements, Spliterator.ORDERED | Spliterator.DISTINCT));
   }
 
   private int computeTag(int hash) {

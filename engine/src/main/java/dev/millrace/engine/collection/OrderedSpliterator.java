@@ -4,7 +4,9 @@ import java.util.Spliterator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Identifies an {@link OrderedSet} or {@link OrderedMap} through the JDK's unmodifiable wrapper. */
+/**
+ * Identifies an {@link OrderedSet} or {@link OrderedMap} through the JDK's unmodifiable wrapper.
+ */
 record OrderedSpliterator<E>(Spliterator<E> elements) implements Spliterator<E> {
   @Override
   public boolean tryAdvance(Consumer<? super E> action) {

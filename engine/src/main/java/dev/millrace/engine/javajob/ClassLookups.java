@@ -29,7 +29,8 @@ public final class ClassLookups {
   }
 
   static byte[] rewriteClass(byte[] classFile) {
-    return InstructionRewriter.rewriteCalls(classFile, ClassLookups::isLookup, ClassLookups::rewriteCall);
+    return InstructionRewriter.rewriteCalls(
+        classFile, ClassLookups::isLookup, ClassLookups::rewriteCall);
   }
 
   private static boolean isLookup(MemberRefEntry method) {
@@ -40,6 +41,9 @@ public final class ClassLookups {
   private static void rewriteCall(CodeBuilder code, InvokeInstruction call) {
     code.with(call)
         .dup()
-        .invokestatic(ClassDesc.of(ClassLookups.class.getName()), "recordLookup", MethodTypeDesc.of(CD_void, CD_Class));
+        .invokestatic(
+            ClassDesc.of(ClassLookups.class.getName()),
+            "recordLookup",
+            MethodTypeDesc.of(CD_void, CD_Class));
   }
 }

@@ -1,24 +1,24 @@
 package dev.millrace.engine.javajob;
 
-import java.util.stream.Stream;
-import java.util.function.UnaryOperator;
-import java.util.Objects;
-import java.net.ResponseCache;
-import java.net.ProxySelector;
-import java.net.CookieHandler;
-import java.net.Authenticator;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.constantpool.Utf8Entry;
+import java.net.Authenticator;
+import java.net.CookieHandler;
+import java.net.ProxySelector;
+import java.net.ResponseCache;
 import java.security.Provider;
 import java.security.Security;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,9 +86,16 @@ public final class JdkRegistries {
   /** Also finds an object that was installed by reflection. */
   private static Optional<String> findInstalledHandler() {
     return Stream.<@Nullable Object>of(
-            Authenticator.getDefault(), CookieHandler.getDefault(), ProxySelector.getDefault(), ResponseCache.getDefault(), Thread.getDefaultUncaughtExceptionHandler())
+            Authenticator.getDefault(),
+            CookieHandler.getDefault(),
+            ProxySelector.getDefault(),
+            ResponseCache.getDefault(),
+            Thread.getDefaultUncaughtExceptionHandler())
         .filter(Objects::nonNull)
-        .filter(handler -> handler instanceof CookieHandler || handler.getClass().getClassLoader() instanceof JobClassLoader)
+        .filter(
+            handler ->
+                handler instanceof CookieHandler
+                    || handler.getClass().getClassLoader() instanceof JobClassLoader)
         .findFirst()
         .map(_ -> "a job installed a default handler in the JDK");
   }
@@ -103,8 +110,12 @@ public final class JdkRegistries {
     String caller = model.thisClass().asInternalName().replace('/', '.') + " can call ";
     Optional<Change> change = Optional.empty();
     for (PoolEntry entry : model.constantPool()) {
-      if (entry instanceof MemberRefEntry member && MUTATOR_PREFIX.matcher(member.name()).lookingAt()) {
-        String name = jdkSuperclasses.apply(member.owner().asInternalName()) + "." + member.name().stringValue();
+      if (entry instanceof MemberRefEntry member
+          && MUTATOR_PREFIX.matcher(member.name()).lookingAt()) {
+        String name =
+            jdkSuperclasses.apply(member.owner().asInternalName())
+                + "."
+                + member.name().stringValue();
         if (name.startsWith("java") && MUTATORS.matcher(name).matches()) {
           return Optional.of(new Change(caller + name.replace('/', '.'), true));
         }

@@ -1,8 +1,8 @@
 package dev.millrace.engine.javajob;
 
-import dev.millrace.engine.bytecode.HaltCalls;
 import dev.millrace.api.Job;
 import dev.millrace.api.TextAccess;
+import dev.millrace.engine.bytecode.HaltCalls;
 import dev.millrace.engine.bytecode.LoaderBoundServices;
 import dev.millrace.engine.bytecode.OwnClasses;
 import dev.millrace.engine.bytecode.PartialSplit;

@@ -1,14 +1,9 @@
 package dev.millrace.engine.javajob;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Collections;
-import java.net.URLConnection;
-import java.lang.classfile.ClassFile;
-import dev.millrace.engine.bytecode.InitializerCalls;
+
 import dev.millrace.engine.bytecode.HaltCalls;
-import java.lang.classfile.constantpool.ClassEntry;
-import java.util.HashSet;
-import java.util.Properties;
+import dev.millrace.engine.bytecode.InitializerCalls;
 import dev.millrace.engine.bytecode.InitializerHook;
 import dev.millrace.engine.bytecode.InstructionRewriter;
 import dev.millrace.engine.bytecode.JarClasses;
@@ -19,19 +14,25 @@ import dev.millrace.engine.collection.OrderRewriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.constantpool.ClassEntry;
 import java.net.JarURLConnection;
 import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.net.URLConnection;
 import java.nio.file.Path;
 import java.security.CodeSigner;
 import java.security.CodeSource;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.jar.Manifest;
@@ -162,7 +163,8 @@ final class JobClassPath {
       URLConnection connection = url.openConnection();
       connection.setUseCaches(false); // A cached jar would stay open.
       try (InputStream input = connection.getInputStream()) {
-        if (new String(input.readAllBytes(), UTF_8).lines()
+        if (new String(input.readAllBytes(), UTF_8)
+            .lines()
             .map(line -> line.replaceFirst("#.*", "").strip())
             .anyMatch(name -> !name.isEmpty() && ownClasses.contains(name))) {
           return true;
@@ -256,7 +258,11 @@ final class JobClassPath {
         _ -> {
           String name = internalName;
           for (Set<String> visited = new HashSet<>(); visited.add(name); ) {
-            name = findClass(name).flatMap(ClassModel::superclass).map(ClassEntry::asInternalName).orElse(name);
+            name =
+                findClass(name)
+                    .flatMap(ClassModel::superclass)
+                    .map(ClassEntry::asInternalName)
+                    .orElse(name);
           }
           return name;
         });
@@ -265,11 +271,14 @@ final class JobClassPath {
   /** Parses a class of the job or of a library. */
   private Optional<ClassModel> findClass(String internalName) {
     String path = internalName + ".class";
-    if (path.startsWith("java/") || ClassLoader.getPlatformClassLoader().getResource(path) != null) {
+    if (path.startsWith("java/")
+        || ClassLoader.getPlatformClassLoader().getResource(path) != null) {
       return Optional.empty();
     }
     try (InputStream input = accessResources().getResourceAsStream(path)) {
-      return input == null ? Optional.empty() : Optional.of(ClassFile.of().parse(input.readAllBytes()));
+      return input == null
+          ? Optional.empty()
+          : Optional.of(ClassFile.of().parse(input.readAllBytes()));
     } catch (IOException | IllegalArgumentException _) {
       return Optional.empty(); // Loading the class fails with the cause.
     }

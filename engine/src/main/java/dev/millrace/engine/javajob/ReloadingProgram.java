@@ -1,6 +1,5 @@
 package dev.millrace.engine.javajob;
 
-import java.util.HashMap;
 import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobParameters;
@@ -10,6 +9,7 @@ import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -161,8 +161,11 @@ final class ReloadingProgram implements JobProgram {
     if (change.isPresent()) {
       reportFirstChange(change.get());
       discardOwnClasses();
-      if (hasUsedLibraries && !libraryUsers.stream().allMatch(name -> repeatableInitializers.getOrDefault(name, false))) {
-        libraryUsers.forEach(name -> repeatableInitializers.computeIfAbsent(name, this::tryInitializeClass));
+      if (hasUsedLibraries
+          && !libraryUsers.stream()
+              .allMatch(name -> repeatableInitializers.getOrDefault(name, false))) {
+        libraryUsers.forEach(
+            name -> repeatableInitializers.computeIfAbsent(name, this::tryInitializeClass));
         discardAllClasses(); // Also removes the effects of that trial.
       }
     } else if (!libraryUsers.isEmpty()) {

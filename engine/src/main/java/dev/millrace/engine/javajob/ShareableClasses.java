@@ -1,8 +1,5 @@
 package dev.millrace.engine.javajob;
 
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.InstantSource;
-import java.util.stream.Stream;
 import dev.millrace.api.Text;
 import dev.millrace.engine.bytecode.ImmutableTypes;
 import java.lang.annotation.Annotation;
@@ -12,6 +9,8 @@ import java.net.InetAddress;
 import java.net.URI;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.time.InstantSource;
+import java.time.format.DateTimeFormatterBuilder;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Currency;
@@ -20,6 +19,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The loaded classes whose instances a snapshot need not inspect. */

@@ -1,10 +1,10 @@
 package dev.millrace.engine.javajob;
 
-import java.util.Arrays;
-import java.util.List;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Any thread may add a class.
  */
 final class StaticState {
-  static final String DEFAULTS_DESCRIPTION = "a system property, the default locale or the default time zone";
+  static final String DEFAULTS_DESCRIPTION =
+      "a system property, the default locale or the default time zone";
 
   private final Map<Field, ObjectSnapshot> snapshots = new ConcurrentHashMap<>();
 
@@ -90,7 +91,8 @@ final class StaticState {
     try {
       Class<?> jobClass = Class.forName(classPath.jobClassName, false, type.getClassLoader());
       return !type.isSynthetic()
-          && initializingClasses.stream().noneMatch(other -> !other.isInterface() && other.isAssignableFrom(jobClass));
+          && initializingClasses.stream()
+              .noneMatch(other -> !other.isInterface() && other.isAssignableFrom(jobClass));
     } catch (ClassNotFoundException _) {
       return true;
     }
@@ -99,7 +101,8 @@ final class StaticState {
   /** An initializer that reads or makes a change must run again, even if the task undoes it. */
   private void checkStateOfInitializer() {
     if (changeSeenByInitializer == null) {
-      Optional<String> change = classPath.hasChangedDefaults() ? Optional.of(DEFAULTS_DESCRIPTION) : findChangedField();
+      Optional<String> change =
+          classPath.hasChangedDefaults() ? Optional.of(DEFAULTS_DESCRIPTION) : findChangedField();
       change.ifPresent(description -> changeSeenByInitializer = description);
     }
   }

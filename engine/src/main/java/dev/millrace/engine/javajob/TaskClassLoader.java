@@ -18,7 +18,8 @@ final class TaskClassLoader extends ClassPathLoader implements BiConsumer<Class<
   }
 
   /**
-   * Called at the start and the end of the initializer of {@code type}, by the code of {@link InitializerHook}.
+   * Called at the start and the end of the initializer of {@code type}, by the code of {@link
+   * InitializerHook}.
    */
   @Override
   public void accept(Class<?> type, Boolean hasEnded) {

@@ -1,9 +1,5 @@
 package dev.millrace.engine.pipe;
 
-import java.util.Optional;
-import java.util.ArrayList;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -12,7 +8,11 @@ import dev.millrace.engine.program.TaskFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 
@@ -67,12 +67,15 @@ final class PipedProcess implements AutoCloseable {
     this.supervisor = supervisor;
     this.description = description;
     this.context = context;
-    errors = new ErrorStreamReader(context, (status, groupId) -> events.add(new Exited(status, groupId)));
+    errors =
+        new ErrorStreamReader(
+            context, (status, groupId) -> events.add(new Exited(status, groupId)));
     helpers =
-        new ArrayList<>(List.of(
-            createHelper("stdin", this::writeInput),
-            createHelper("stdout", this::readOutput),
-            createHelper("stderr", this::readErrors)));
+        new ArrayList<>(
+            List.of(
+                createHelper("stdin", this::writeInput),
+                createHelper("stdout", this::readOutput),
+                createHelper("stderr", this::readErrors)));
   }
 
   /** Returns when the command has succeeded and its input and output are complete. */
@@ -83,7 +86,8 @@ final class PipedProcess implements AutoCloseable {
     }
     helpers.forEach(Thread::start);
     while (exitStatus == NOT_EXITED || !outputClosed) {
-      handleEvent(takeEvent().orElseThrow(() -> createTimeoutFailure("stdout")), producer, consumer);
+      handleEvent(
+          takeEvent().orElseThrow(() -> createTimeoutFailure("stdout")), producer, consumer);
     }
     // A filter of stderr may still hold counters. A daemon that only inherited stderr holds none.
     while (!errorsClosed) {
@@ -174,7 +178,10 @@ final class PipedProcess implements AutoCloseable {
     }
   }
 
-  /** Returns nothing if the command has exited and the timeout passes. Counts idle polls instead of reading a clock, so that a paused process does not time out. */
+  /**
+   * Returns nothing if the command has exited and the timeout passes. Counts idle polls instead of
+   * reading a clock, so that a paused process does not time out.
+   */
   private Optional<Event> takeEvent() {
     for (int idleMillis = 0; idleMillis < OUTPUT_CLOSE_TIMEOUT_SECONDS * 1000; ) {
       context.checkCancelled();
@@ -194,7 +201,9 @@ final class PipedProcess implements AutoCloseable {
 
   private TaskFailure createTimeoutFailure(String streamName) {
     return createFailure(
-        "exited, but left a background process that still holds its " + streamName + " after "
+        "exited, but left a background process that still holds its "
+            + streamName
+            + " after "
             + OUTPUT_CLOSE_TIMEOUT_SECONDS
             + " s; wait for that process, or redirect its streams");
   }

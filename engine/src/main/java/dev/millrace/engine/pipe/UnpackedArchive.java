@@ -1,7 +1,5 @@
 package dev.millrace.engine.pipe;
 
-import java.util.zip.CheckedInputStream;
-import java.util.zip.CRC32;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
 import java.io.BufferedInputStream;
@@ -23,6 +21,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
@@ -142,7 +142,8 @@ final class UnpackedArchive {
     }
   }
 
-  private void verifyChecksum(ZipArchiveEntry entry, CheckedInputStream content) throws IOException {
+  private void verifyChecksum(ZipArchiveEntry entry, CheckedInputStream content)
+      throws IOException {
     copyContent(content, OutputStream.nullOutputStream());
     if (content.getChecksum().getValue() != entry.getCrc()) {
       throw new IOException("the entry " + entry.getName() + " has a wrong CRC-32");
@@ -150,7 +151,8 @@ final class UnpackedArchive {
   }
 
   private void addTarEntries(InputStream input) throws IOException {
-    try (InputStream content = decompress(input); var tar = new TarArchiveInputStream(content, "UTF-8")) {
+    try (InputStream content = decompress(input);
+        var tar = new TarArchiveInputStream(content, "UTF-8")) {
       for (TarArchiveEntry entry; (entry = tar.getNextEntry()) != null; ) {
         if (!entry.isCheckSumOK()) {
           throw new IOException("the header of " + entry.getName() + " has a wrong checksum");

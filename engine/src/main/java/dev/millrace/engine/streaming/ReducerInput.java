@@ -52,8 +52,8 @@ final class ReducerInput implements PipeProtocol.Producer {
       linePrefix.clear();
       linePrefix.appendBytes(input.getKeyBytes(), start, end);
       if (shortKey.findKeyEnd(input.getKeyBytes(), start, end) < end) {
- linePrefix.appendByte('\t');
-}
+        linePrefix.appendByte('\t');
+      }
     }
   }
 }

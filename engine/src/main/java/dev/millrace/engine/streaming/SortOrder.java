@@ -105,7 +105,8 @@ public final class SortOrder {
   /** Returns whether the order starts with a field of {@code group}. */
   boolean startsWithGroup(KeyFields group) {
     return isByteOrder()
-        || (group.separator() == separator && criteria.getFirst().preceding().count() < group.count());
+        || (group.separator() == separator
+            && criteria.getFirst().preceding().count() < group.count());
   }
 
   /** Returns the length of a prefix of a shuffled key that divides no group as a range boundary. */
@@ -138,7 +139,7 @@ public final class SortOrder {
 
   /** A number ends at a tab, so it depends only on its first field. */
   private boolean isWithinKey(Criterion criterion, KeyFields key) {
-    return criterion.flags().contains("n") && separator == '\t'
+    return (criterion.flags().contains("n") && separator == '\t')
         ? criterion.preceding().count() < key.count()
         : criterion.throughLast().count() <= key.count();
   }

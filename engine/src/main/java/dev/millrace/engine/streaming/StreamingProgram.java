@@ -1,8 +1,5 @@
 package dev.millrace.engine.streaming;
 
-import java.util.Locale;
-import java.util.function.ToIntFunction;
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.engine.pipe.CombinerOutput;
@@ -19,9 +16,12 @@ import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.streaming.StreamingSettings.Mode;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 
 /**
  * Runs commands that read and write lines, as Hadoop Streaming does. A command is not started for a
@@ -179,7 +179,8 @@ public final class StreamingProgram implements JobProgram {
     parameters.forEach(
         (name, value) ->
             environment.put(hasMode(Mode.HADOOP) ? name : toVariableName(name), value));
-    String taskId = String.format(Locale.ROOT, "0_0000_%s_%06d", isMapTask ? "m" : "r", context.getTaskIndex());
+    String taskId =
+        String.format(Locale.ROOT, "0_0000_%s_%06d", isMapTask ? "m" : "r", context.getTaskIndex());
     putVariable(environment, "mapreduce_task_id", "mapred_tip_id", "task_" + taskId);
     putVariable(
         environment, "mapreduce_task_attempt_id", "mapred_task_id", "attempt_" + taskId + "_0");

@@ -108,7 +108,9 @@ final class PipelineTestRun implements SequentialPipeline.Environment {
   /** A record's first line starts with a stage or a path in the random directory. */
   private void addSavedLine(String line, List<String> badRecords) {
     String[] fields = line.split("\t", 4);
-    if (fields.length == 4 && (fields[0].startsWith("stage:") || fields[0].contains("/" + directory.getFileName() + "/"))) {
+    if (fields.length == 4
+        && (fields[0].startsWith("stage:")
+            || fields[0].contains("/" + directory.getFileName() + "/"))) {
       badRecords.add(fields[3]);
     } else {
       badRecords.add(badRecords.removeLast() + "\n" + line);

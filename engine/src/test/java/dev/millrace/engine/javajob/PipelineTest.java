@@ -265,6 +265,9 @@ class PipelineTest {
         JobTester.forPipeline(PublishesPrices.class)
             .setMaxBadRecords(2)
             .addInputFile("prices.csv", "word,amount\na,5\n" + badRecord + "\nb,x\n");
-    assertThat(tester.runPipeline().values()).singleElement().extracting(JobResult::badRecords).isEqualTo(List.of(badRecord, "b,x"));
+    assertThat(tester.runPipeline().values())
+        .singleElement()
+        .extracting(JobResult::badRecords)
+        .isEqualTo(List.of(badRecord, "b,x"));
   }
 }
