@@ -2,12 +2,15 @@ package dev.millrace.cli.node;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.JsonOption;
 import dev.millrace.cli.support.Table;
 import dev.millrace.coordinator.http.AccessTokens;
 import dev.millrace.protocol.security.ClusterCertificate;
 import dev.millrace.protocol.security.ClusterKeys;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,13 @@ public final class KeysCommand {
       @Mixin JsonOption json)
       throws IOException {
     ClusterCertificate.generateIfAbsent(directory, requireNonNullElse(hosts, List.of()));
+    Path keyStore = directory.resolve(ClusterCertificate.KEY_STORE_FILE_NAME);
+    if (!Files.exists(keyStore)) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "%s is missing, and no new key would match %s. Restore it, or delete that certificate to replace both"
+              .formatted(keyStore, ClusterCertificate.CERTIFICATE_FILE_NAME));
+    }
     ClusterKeys.generateSecretIfAbsent(directory);
     AccessTokens.generateAdminTokenIfAbsent(directory);
     List<KeyFile> files =

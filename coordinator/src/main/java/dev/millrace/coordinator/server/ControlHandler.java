@@ -1,9 +1,11 @@
 package dev.millrace.coordinator.server;
 
 import com.google.protobuf.ByteString;
+import dev.millrace.coordinator.core.recovery.PackedAttempts;
 import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.PackedAttempt;
 import dev.millrace.protocol.message.Ping;
 import dev.millrace.protocol.message.Refused;
 import dev.millrace.protocol.message.Register;
@@ -23,6 +25,9 @@ import java.util.List;
 final class ControlHandler implements MessageServer.Handler<WorkerMessage, CoordinatorMessage> {
   /** Closes the connections of peers that vanished before the state machine knew of them. */
   static final Duration RECEIVE_TIMEOUT = Duration.ofSeconds(60);
+
+  /** A worker that stops in mid-inventory holds a budget for which others wait. */
+  private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(5);
 
   private static final long SUCCESSOR_PROBE_INTERVAL_MILLIS = 3_000;
 
@@ -80,7 +85,7 @@ final class ControlHandler implements MessageServer.Handler<WorkerMessage, Coord
       WorkerMessage first)
       throws IOException {
     connection.setReceiveTimeout(Duration.ZERO);
-    List<AttemptEnded> inventory = new ArrayList<>();
+    List<PackedAttempt> inventory = new ArrayList<>();
     long connectionId = leader.addConnection(connection);
     long nextProbeMillis = 0;
     try {
@@ -99,8 +104,10 @@ final class ControlHandler implements MessageServer.Handler<WorkerMessage, Coord
           role.acceptClaim(message.getHeartbeat().getLeader());
         } else if (message.hasInventoryPart()) {
           for (ByteString ended : message.getInventoryPart().getFinishedList()) {
-            inventory.add(AttemptEnded.parseFrom(ended));
+            inventory.add(PackedAttempts.packAttempt(AttemptEnded.parseFrom(ended)));
           }
+          leader.getInventoryBudget().addPart(connectionId, message.getSerializedSize());
+          connection.setReceiveTimeout(INVENTORY_TIMEOUT);
         } else if (message.hasRegister()
             && message.getRegister().getIsolatesUsers() != isolatesUsers) {
           return;
@@ -111,8 +118,10 @@ final class ControlHandler implements MessageServer.Handler<WorkerMessage, Coord
         } else if (message.hasTaskLog()) {
           leader.getTaskLogs().appendLog(message.getTaskLog());
         } else if (message.hasRegister()) {
-          Register whole = message.getRegister().toBuilder().addAllFinished(inventory).build();
+          Register whole =
+              message.getRegister().toBuilder().addAllPackedFinished(inventory).build();
           inventory.clear();
+          connection.setReceiveTimeout(Duration.ZERO);
           leader.postMessage(connectionId, WorkerMessage.newBuilder().setRegister(whole).build());
         } else {
           leader.postMessage(connectionId, message);

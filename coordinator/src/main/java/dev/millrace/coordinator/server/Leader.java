@@ -78,6 +78,8 @@ final class Leader implements AutoCloseable {
 
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
   private final Semaphore messagePermits = new Semaphore(MAX_QUEUED_MESSAGES, /* fair= */ true);
+  private final InventoryBudget inventories =
+      new InventoryBudget(Runtime.getRuntime().maxMemory() / 16);
   private final AtomicLong lastId = new AtomicLong();
   private final WorkerConnections connections = new WorkerConnections();
   private final Map<Long, CompletableFuture<Object>> replies = new ConcurrentHashMap<>();
@@ -180,6 +182,12 @@ final class Leader implements AutoCloseable {
           messagePermits.release();
         }
         machine.apply(event, nowMillis);
+        if (event instanceof Event.MessageReceived(long id, WorkerMessage message)
+            && message.hasRegister()) {
+          inventories.releaseInventory(id);
+        } else if (event instanceof Event.ConnectionClosed(long id)) {
+          inventories.releaseInventory(id);
+        }
         watchdog.recordStep();
         event = count < MAX_EVENTS_PER_STEP ? events.poll() : null;
       }
@@ -309,6 +317,10 @@ final class Leader implements AutoCloseable {
     return artifactServer;
   }
 
+  InventoryBudget getInventoryBudget() {
+    return inventories;
+  }
+
   TaskLogStore getTaskLogs() {
     return taskLogs;
   }
@@ -327,6 +339,7 @@ final class Leader implements AutoCloseable {
     taskLogThread.interrupt();
     storageThreads.shutdown();
     connections.close();
+    inventories.close();
     messagePermits.release(Integer.MAX_VALUE / 2);
     replies.values().forEach(reply -> reply.completeExceptionally(new NotLeaderException(null)));
     try {

@@ -1,6 +1,7 @@
 package dev.millrace.worker.core;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
@@ -78,11 +79,18 @@ final class JobTable {
         });
   }
 
-  void restoreJob(DefineJob definition, List<AttemptEnded> mapAttempts, JobPaths paths) {
+  void restoreJob(DefineJob definition, List<ByteString> mapAttempts, JobPaths paths) {
     LocalJob job = addJob(definition);
-    for (AttemptEnded ended : mapAttempts) {
+    for (ByteString record : mapAttempts) {
+      AttemptEnded ended;
+      try {
+        ended = AttemptEnded.parseFrom(record);
+      } catch (InvalidProtocolBufferException e) {
+        throw new IllegalArgumentException("mapAttempts has an invalid AttemptEnded", e);
+      }
       if (!job.finishedAttempts.containsKey(ended.getAttempt())) {
         addFinishedAttempt(job, ended, paths);
+        job.finishedAttempts.put(ended.getAttempt(), record); // The heap has no room for a copy.
       }
     }
   }

@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeaderLink {
   private static final int MAX_UNANSWERED_HEARTBEATS = 5;
-  private static final int INVENTORY_PART_BYTES = 4 << 20;
+
+  /** A leader holds this much of every worker, parsed, before it applies its budget. */
+  private static final int INVENTORY_PART_BYTES = 16 << 10;
 
   private final EventTime time;
   private final UnsavedTaskLogs taskLogs = new UnsavedTaskLogs();
@@ -76,7 +78,7 @@ final class LeaderLink {
     connections.clear();
   }
 
-  /** Sends an inventory that is too large for one frame in parts, ahead of the registration. */
+  /** Sends a large inventory in parts, ahead of the registration. */
   void addConnection(
       Connection connection, Register.Builder registration, List<ByteString> finishedAttempts) {
     InventoryPart.Builder part = InventoryPart.newBuilder();

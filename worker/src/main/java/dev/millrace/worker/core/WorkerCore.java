@@ -1,5 +1,6 @@
 package dev.millrace.worker.core;
 
+import com.google.protobuf.ByteString;
 import dev.millrace.protocol.PartitionGroups;
 import dev.millrace.protocol.message.ArtifactRequest;
 import dev.millrace.protocol.message.AttemptEnded;
@@ -69,7 +70,7 @@ public final class WorkerCore {
   }
 
   /** Adds the map outputs that an earlier process left in {@code paths}. */
-  public void restoreJob(DefineJob definition, List<AttemptEnded> mapAttempts, JobPaths paths) {
+  public void restoreJob(DefineJob definition, List<ByteString> mapAttempts, JobPaths paths) {
     jobs.restoreJob(definition, mapAttempts, paths);
   }
 

@@ -5,7 +5,10 @@ import dev.millrace.engine.segment.MapOutputFile;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.security.PrivateFiles;
+import dev.millrace.protocol.transport.Frames;
 import dev.millrace.storage.file.LocalTrees;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -27,8 +30,11 @@ import java.util.zip.CRC32C;
 public final class InventoryFile {
   private static final int RECORD_HEADER_BYTES = 2 * Integer.BYTES;
 
-  /** A job and those of its map attempts whose output files are present. */
-  public record RecoveredJob(DefineJob definition, List<AttemptEnded> mapAttempts) {}
+  /**
+   * A job and those of its map attempts whose output files are present. Each is a serialized {@code
+   * AttemptEnded}, because the parsed ones may not fit the heap.
+   */
+  public record RecoveredJob(DefineJob definition, List<ByteString> mapAttempts) {}
 
   private InventoryFile() {}
 
@@ -48,23 +54,24 @@ public final class InventoryFile {
 
   /** Reads the inventory, and deletes its damaged tail and every file that it does not list. */
   static RecoveredJob recoverJob(JobPaths paths) throws IOException {
-    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(paths.getInventoryFile()));
-    List<ByteBuffer> records = decodeRecords(content);
+    List<ByteString> records = readRecords(paths.getInventoryFile());
     if (records.isEmpty()) {
       throw new IOException(paths.getInventoryFile() + " has no valid record");
     }
     try (FileChannel channel =
         FileChannel.open(paths.getInventoryFile(), StandardOpenOption.WRITE)) {
-      channel.truncate(content.position());
+      channel.truncate(
+          records.stream().mapToLong(record -> RECORD_HEADER_BYTES + (long) record.size()).sum());
     }
-    Map<Path, AttemptEnded> attemptsByFile = new LinkedHashMap<>();
-    for (ByteBuffer record : records.subList(1, records.size())) {
+
+    Map<Path, ByteString> attemptsByFile = new LinkedHashMap<>();
+    for (ByteString record : records.subList(1, records.size())) {
       AttemptEnded ended = AttemptEnded.parseFrom(record);
       Path file = paths.getMapOutputFile(ended.getAttempt());
       // Outputs of an earlier format come first, so the later ones need no read.
       if (file.toFile().length() == ended.getResult().getMap().getStoredBytes()
           && (!attemptsByFile.isEmpty() || hasCurrentFormat(file))) {
-        attemptsByFile.put(file, ended);
+        attemptsByFile.put(file, record);
       }
     }
     for (Path entry : LocalTrees.listEntries(paths.directory())) {
@@ -91,21 +98,23 @@ public final class InventoryFile {
     return record.array();
   }
 
-  /** Consumes {@code content} up to its first invalid record. */
-  private static List<ByteBuffer> decodeRecords(ByteBuffer content) {
-    List<ByteBuffer> records = new ArrayList<>();
-    while (content.remaining() >= RECORD_HEADER_BYTES) {
-      int start = content.position();
-      int length = content.getInt(start);
-      if (length <= 0 || length > content.remaining() - RECORD_HEADER_BYTES) {
-        break;
+  /** Reads {@code file} up to its first invalid record. */
+  private static List<ByteString> readRecords(Path file) throws IOException {
+    List<ByteString> records = new ArrayList<>();
+    try (var input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+      for (long remainingBytes = Files.size(file); remainingBytes >= RECORD_HEADER_BYTES; ) {
+        int length = input.readInt();
+        int checksum = input.readInt();
+        remainingBytes -= RECORD_HEADER_BYTES + (long) length;
+        if (length <= 0 || length > Frames.MAX_FRAME_BYTES || remainingBytes < 0) {
+          break;
+        }
+        ByteString record = ByteString.copyFrom(input.readNBytes(length));
+        if (computeChecksum(record.asReadOnlyByteBuffer()) != checksum) {
+          break;
+        }
+        records.add(record);
       }
-      ByteBuffer record = content.slice(start + RECORD_HEADER_BYTES, length);
-      if (computeChecksum(record.duplicate()) != content.getInt(start + Integer.BYTES)) {
-        break;
-      }
-      records.add(record);
-      content.position(start + RECORD_HEADER_BYTES + length);
     }
     return records;
   }

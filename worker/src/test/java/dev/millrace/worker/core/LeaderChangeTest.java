@@ -57,7 +57,7 @@ final class LeaderChangeTest {
     DefineJob job = DefineJob.newBuilder().setReducerCount(1).build();
     AttemptEnded map =
         AttemptEnded.newBuilder().setResult(AttemptResult.getDefaultInstance()).build();
-    core.restoreJob(job, List.of(map), machine.getHomePaths(job.getJob()));
+    core.restoreJob(job, List.of(map.toByteString()), machine.getHomePaths(job.getJob()));
     core.addConnection(predecessor, "");
     assertThat(acceptRegistration(predecessor, 1)).isTrue();
     core.addConnection(successor, "");

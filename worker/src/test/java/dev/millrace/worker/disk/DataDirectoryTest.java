@@ -99,7 +99,8 @@ final class DataDirectoryTest {
           assertThat(recovered.definition()).isEqualTo(job);
           assertThat(recovered.mapAttempts())
               .hasSizeLessThan(3)
-              .isEqualTo(written.subList(0, count));
+              .isEqualTo(
+                  written.subList(0, count).stream().map(AttemptEnded::toByteString).toList());
           assertThat(LocalTrees.listEntries(paths.directory())).hasSize(count + 1);
         }
       }

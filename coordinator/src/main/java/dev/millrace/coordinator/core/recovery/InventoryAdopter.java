@@ -11,7 +11,9 @@ import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.PackedAttempt;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.TaskKind;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Adopts the attempts and outputs that a registration lists, as far as they are still of use. */
 public final class InventoryAdopter {
@@ -44,13 +47,14 @@ public final class InventoryAdopter {
     // Maps come first, because a reduce counts only once its maps have winners.
     for (TaskKind kind : List.of(TaskKind.MAP, TaskKind.REDUCE)) {
       for (AttemptEnded ended : register.getFinishedList()) {
-        Task task =
-            ended.hasResult() && ended.getAttempt().getKind() == kind
-                ? graph.findTask(ended.getAttempt())
-                : null;
-        if (task != null) {
-          task.getJob().runIsolated(() -> adoptFinishedAttempt(worker, task, ended));
-        }
+        adoptIfKindMatches(worker, kind, ended, ended::getResult);
+      }
+      for (PackedAttempt packed : register.getPackedFinishedList()) {
+        adoptIfKindMatches(
+            worker,
+            kind,
+            PackedAttempts.unpackAttempt(packed, false),
+            () -> PackedAttempts.unpackAttempt(packed, true).getResult());
       }
     }
     // An attempt that was adopted with its group is skipped in the second loop.
@@ -58,11 +62,24 @@ public final class InventoryAdopter {
     register.getRunningList().forEach(id -> adoptRunningAttempts(worker, List.of(id)));
   }
 
-  private void adoptFinishedAttempt(Worker worker, Task task, AttemptEnded ended) {
+  /** {@code ended} may lack the counters of {@code wholeResult}. */
+  private void adoptIfKindMatches(
+      Worker worker, TaskKind kind, AttemptEnded ended, Supplier<AttemptResult> wholeResult) {
+    Task task =
+        ended.hasResult() && ended.getAttempt().getKind() == kind
+            ? graph.findTask(ended.getAttempt())
+            : null;
+    if (task != null) {
+      task.getJob().runIsolated(() -> adoptFinishedAttempt(worker, task, ended, wholeResult));
+    }
+  }
+
+  private void adoptFinishedAttempt(
+      Worker worker, Task task, AttemptEnded ended, Supplier<AttemptResult> wholeResult) {
     if (!task.hasWinner() && !ended.getIsCopy()) {
       Attempt attempt =
           graph.adoptAssignment(task.getJob(), List.of(ended.getAttempt()), worker).getFirst();
-      task.getJob().runIsolated(() -> winners.onSuccess(attempt, ended.getResult()));
+      task.getJob().runIsolated(() -> winners.onSuccess(attempt, wholeResult.get()));
       graph.releaseAttempt(attempt);
     } else if (task.getStage().feedsReducers()) {
       // A superseded version never becomes the winner again.
