@@ -1,0 +1,32 @@
+package dev.millrace.coordinator.core;
+
+import dev.millrace.coordinator.core.event.StorageOperation;
+import dev.millrace.coordinator.core.model.ModelCluster;
+import dev.millrace.coordinator.core.model.ModelJob;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class InputListingsTest {
+  @ParameterizedTest
+  @CsvSource({"ana, hdfs://silent-N/logs", "user-N, hdfs://silent/logs"})
+  void hungListingsOfOneUserOrNameServiceBlockNoOtherJob(String user, String inputUri) {
+    ModelCluster cluster = ModelCluster.withWorkers(1);
+    cluster.isStorageHung =
+        operation ->
+            operation instanceof StorageOperation.PlanJob plan
+                && plan.request().getJobId().startsWith("hung");
+    for (int index = 0; index < 8; index++) {
+      var hung = new ModelJob("hung-" + index, 1, 1);
+      hung.request
+          .setUser(user.replace("N", "" + index))
+          .setInputUris(0, inputUri.replace("N", "" + index));
+      cluster.postRequest(cluster.buildSubmission(hung));
+    }
+    var job = new ModelJob("billing", 1, 1);
+    job.request.setUser("bob");
+
+    cluster.submitJob(job);
+
+    cluster.awaitCommit(job);
+  }
+}
