@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param csvDelimiter the delimiter of the CSV methods that take none
  * @param jsonNames what the first rows of JSON show about the members that the job reads
  * @param guessedFieldCount the number of fields in a record if only the first rows suggest that
- *     fields are quoted; 0 if the quoting is declared, or if there is none
+ *     fields are quoted; 0 if the quoting is declared or proven, or if there is none
  */
 public record TextLayout(
     Syntax syntax,

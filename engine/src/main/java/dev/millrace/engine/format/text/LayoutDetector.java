@@ -286,7 +286,20 @@ final class LayoutDetector {
             isDirective(start),
             types.numericColumnIndex),
         JsonNames.NONE,
-        isQuoted && !isCsv && !header.hasQuotedField ? width : 0);
+        isQuoted && !isCsv && !header.hasQuotedField && !hasQuotedDelimiter(rows, width)
+            ? width
+            : 0);
+  }
+
+  /** Returns whether a row of one line has {@code width} fields only if quotes are not data. */
+  private static boolean hasQuotedDelimiter(List<SampleRow> rows, int width) {
+    return rows.stream()
+        .filter(
+            row ->
+                row.getWidth() == width
+                    && !Bytes.containsByte(row.line, 0, row.line.length, (byte) '\n'))
+        .anyMatch(
+            row -> Bytes.countByte(row.line, 0, row.line.length, (byte) row.delimiter) >= width);
   }
 
   /** Fails if a line above the header at {@code start} may be a record, or the real header. */

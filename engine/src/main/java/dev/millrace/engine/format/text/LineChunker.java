@@ -278,16 +278,14 @@ final class LineChunker {
     }
   }
 
-  /** Fails if lines that lack fields together have as many as the next record. */
+  /** Fails if lines that lack fields together have as many as the next record, if there is one. */
   private void checkSingleLineTsvRecord(long offset, long nextLineOffset) throws IOException {
     for (CsvParser parser : undeclaredTsvParsers) {
       long nextOffset = findNextRecord(parser, offset, false);
       SampleRow row = nextOffset > nextLineOffset ? parseRow(parser, offset, nextOffset) : null;
       if (row != null && MultiLineRecords.hasIncompleteEnd(row)) {
         SampleRow next = readRow(parser, nextOffset);
-        if (next == null
-            ? MultiLineRecords.hasUnequalLines(row)
-            : next.getWidth() == row.getWidth()) {
+        if (next == null || next.getWidth() == row.getWidth()) {
           throw new InvalidInputException(
               path,
               "the line at offset %d starts a TSV record with line breaks inside quoted fields. %s"

@@ -60,11 +60,6 @@ final class MultiLineRecords {
     return Math.min(counts[0], counts[counts.length - 1]) < row.getWidth();
   }
 
-  /** Returns whether the lines of {@code row} differ in their number of fields. */
-  static boolean hasUnequalLines(SampleRow row) {
-    return Arrays.stream(countFieldsByLine(row)).distinct().count() > 1;
-  }
-
   /**
    * Returns whether the CSV record {@code row} is rather a quotation in prose: its only value, or
    * among words with a space after every comma.

@@ -88,6 +88,13 @@ class AmbiguousLinesTest {
   }
 
   @Test
+  void quotedDelimiterInTheFirstRowsProvesTheQuoting() {
+    String content = "query,country\n\"a, b\",US\nc,\"Main St\nSpringfield, IL\"\n";
+    assertThat(createTester(PrintSearches.class, "a.txt", content).runJob().getRows())
+        .containsExactly("[a, b, [US]]", "[c, [Main St/Springfield, IL]]");
+  }
+
+  @Test
   void linesThatAreValidOnlyTogetherAreJoined() {
     String content = "query\tcountry\n\"a\nb\"\tUS\nc\t\"d\ne\"\n";
     assertThat(createTester(PrintSearches.class, "a.tsv", content).runJob().getRows())
@@ -106,6 +113,7 @@ class AmbiguousLinesTest {
   @ValueSource(
       strings = {
         "c1\t1\t\"first\nsecond\"\n",
+        "c1\t\"first\nsecond\"\tok\n",
         "c1\t\"first\r\nsecond\"\tok\r\nc1\t1\tok\r\n",
         "\"first \"\"x\"\"\n\nsecond\"\t1\tok\nc1\t1\t\"first\nsecond\"\n"
       })
