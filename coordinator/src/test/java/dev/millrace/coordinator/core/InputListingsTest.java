@@ -11,10 +11,12 @@ class InputListingsTest {
   @CsvSource({"ana, hdfs://silent-N/logs", "user-N, hdfs://silent/logs"})
   void hungListingsOfOneUserOrNameServiceBlockNoOtherJob(String user, String inputUri) {
     ModelCluster cluster = ModelCluster.withWorkers(1);
-    cluster.isStorageHung =
+    cluster.storageDelayMillis =
         operation ->
             operation instanceof StorageOperation.PlanJob plan
-                && plan.request().getJobId().startsWith("hung");
+                    && plan.request().getJobId().startsWith("hung")
+                ? 86_400_000
+                : 0;
     for (int index = 0; index < 8; index++) {
       var hung = new ModelJob("hung-" + index, 1, 1);
       hung.request

@@ -34,7 +34,6 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -60,9 +59,6 @@ public final class ModelCluster {
   public Function<StorageOperation, @Nullable StorageResult> storageOverride = _ -> null;
 
   public ToLongFunction<StorageOperation> storageDelayMillis = _ -> 0;
-
-  /** Selects the operations that never end. */
-  public Predicate<StorageOperation> isStorageHung = _ -> false;
 
   /** Takes the reducer's worker and the source. */
   public BiPredicate<ModelWorker, ModelWorker> isFetchBlocked = (_, _) -> false;
