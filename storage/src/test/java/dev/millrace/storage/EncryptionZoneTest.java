@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.storage.hdfs.HdfsUser;
+import dev.millrace.storage.hdfs.TaskTokens;
 import dev.millrace.storage.routing.RoutingStorage;
 import java.io.InputStream;
 import java.net.URI;
@@ -90,7 +91,7 @@ class EncryptionZoneTest {
               kms.getUri()));
       var environment = Map.of("HADOOP_CONF_DIR", configuration.toString());
       try (Storage storage =
-          HdfsUser.ofTokens("submitter", environment, new byte[0]).connect(zone)) {
+          HdfsUser.ofTokens("submitter", environment, new TaskTokens()).connect(zone)) {
         storage.publishFile(file, content);
         InputFile pinned = InputManifest.pinInputs(storage, List.of(file)).files().getFirst();
         List<FileRange> ranges = List.of(new FileRange(0, 7), new FileRange(7, content.length - 7));

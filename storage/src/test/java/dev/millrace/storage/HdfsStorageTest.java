@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.millrace.storage.hdfs.HdfsUser;
+import dev.millrace.storage.hdfs.TaskTokens;
 import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
 import java.io.InputStream;
@@ -332,7 +333,7 @@ class HdfsStorageTest extends StorageContract {
   void pathBelowAFileIsAbsentForAnOrdinaryUser() throws IOException {
     StoragePath expected = writeFile("a/raw/events.tsv", "x");
     writeFile("b/raw", "x");
-    try (Storage client = HdfsUser.ofTokens("ana", Map.of(), new byte[0]).connect(root)) {
+    try (Storage client = HdfsUser.ofTokens("ana", Map.of(), new TaskTokens()).connect(root)) {
       List<StoragePath> inputs = List.of(root.resolve("*/raw/events.tsv"));
       assertThat(InputManifest.pinInputs(client, inputs).files())
           .extracting(InputFile::path)
@@ -351,7 +352,7 @@ class HdfsStorageTest extends StorageContract {
     StoragePath child = parent.resolve("child");
     assertThatThrownBy(() -> storage.listDirectory(child))
         .isInstanceOf(PathNotFoundException.class);
-    try (Storage client = HdfsUser.ofTokens("ana", Map.of(), new byte[0]).connect(root)) {
+    try (Storage client = HdfsUser.ofTokens("ana", Map.of(), new TaskTokens()).connect(root)) {
       assertThatThrownBy(() -> client.createDirectory(child))
           .isExactlyInstanceOf(StorageException.class);
     }

@@ -2,6 +2,7 @@ package dev.millrace.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.engine.program.JobSettings;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FailureCause;
@@ -37,6 +38,21 @@ final class ExecutorStartTest {
 
       DefineJob other = worker.defineJob(worker.createJavaJob(1).setTaskMemoryBytes(62 << 20));
       assertThat(worker.runMap(other, 0, "a").hasResult()).isTrue();
+    }
+  }
+
+  @Test
+  void aClassThatFailsToLoadIsTriedAgainInANewExecutor() throws Exception {
+    try (var worker = new TestWorker(directory)) {
+      DefineJob job = worker.defineJob(worker.createJavaJob(2));
+      long pid = TestWorker.getExecutorPid(worker.runMap(job, 0, "a"));
+      DefineJob.Builder unreadable = worker.createJavaJob(1);
+      unreadable.getProgramBuilder().putAllSettings(JobSettings.forJavaJob("Absent").values());
+
+      AttemptFailure failure = worker.runMap(worker.defineJob(unreadable), 0, "a").getFailure();
+
+      assertThat(failure.getCause()).isEqualTo(FailureCause.RESOURCE_ERROR);
+      assertThat(TestWorker.getExecutorPid(worker.runMap(job, 1, "a"))).isNotEqualTo(pid);
     }
   }
 }

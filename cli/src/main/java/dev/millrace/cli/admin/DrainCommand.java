@@ -2,11 +2,13 @@ package dev.millrace.cli.admin;
 
 import dev.millrace.cli.client.ApiClient;
 import dev.millrace.cli.cluster.ConnectionOptions;
+import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.JsonOption;
 import dev.millrace.coordinator.core.view.WorkerView;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,6 +21,9 @@ import picocli.CommandLine.Parameters;
     description = "Stop assigning tasks to a worker, so that it can be shut down.")
 public final class DrainCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** A new leader lists the worker only after it has registered again. */
+  private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(20);
 
   @Parameters(paramLabel = "WORKER", description = "The worker ID.")
   private String workerId = "";
@@ -38,14 +43,25 @@ public final class DrainCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ApiClient client = connection.createClient();
     WorkerView worker = client.drainWorker(workerId, !undo);
-    while (waitUntilDrained && worker.state() == WorkerView.State.DRAINING) {
+    Duration absence = Duration.ZERO;
+    while (waitUntilDrained
+        && !undo
+        && worker.state() == WorkerView.State.DRAINING
+        && absence.compareTo(REGISTRATION_TIMEOUT) < 0) {
       Thread.sleep(POLL_INTERVAL);
-      // A new leader lists the worker only after it has registered again.
-      worker =
-          client.listWorkers().stream()
-              .filter(other -> other.id().equals(workerId))
-              .findFirst()
-              .orElse(worker);
+      Optional<WorkerView> listed =
+          client.listWorkers().stream().filter(other -> other.id().equals(workerId)).findFirst();
+      absence = listed.isPresent() ? Duration.ZERO : absence.plus(POLL_INTERVAL);
+      worker = listed.orElse(worker);
+    }
+    if (waitUntilDrained && !undo && worker.state() != WorkerView.State.DRAINED) {
+      throw new CommandException(
+          ExitCode.FAILED,
+          "worker "
+              + workerId
+              + " is "
+              + (absence.isZero() ? worker.state() : WorkerView.State.LOST)
+              + ", not DRAINED, and may still run attempts");
     }
     json.printResult(worker, result -> "Worker " + result.id() + " is " + result.state());
     return ExitCode.SUCCESS.getValue();

@@ -53,7 +53,9 @@ final class LocalCluster {
 
   /** Starts the coordinators if none runs, because only a leader can clean up active jobs. */
   void startCoordinatorsForCleanUp() throws IOException {
-    if (findProcesses(directory.listNodes(spec, NodeRole.COORDINATOR)).isEmpty()) {
+    List<LocalNode> hdfsNodes = directory.listNodes(spec, NodeRole.NAMENODE, NodeRole.DATANODE);
+    if (findProcesses(directory.listNodes(spec, NodeRole.COORDINATOR)).isEmpty()
+        || findProcesses(hdfsNodes).size() < hdfsNodes.size()) {
       try {
         startDeadCoordinators();
         waitForLeader();

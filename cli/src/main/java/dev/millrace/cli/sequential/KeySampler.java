@@ -16,6 +16,7 @@ import dev.millrace.storage.SplitPlanner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -48,8 +49,10 @@ final class KeySampler implements RecordSink {
   }
 
   /** Returns {@code definition} with a reducer count and the ranges of those reducers. */
-  static JobDefinition addKeyRanges(JobDefinition definition) throws IOException {
+  static JobDefinition addKeyRanges(JobDefinition definition, Duration taskTimeout)
+      throws IOException {
     try (var job = new SequentialJob(definition)) {
+      job.setTaskTimeout(taskTimeout);
       int reducerCount = job.getReducerCount();
       if (reducerCount == 0) {
         throw new CommandException(

@@ -28,6 +28,7 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
@@ -52,6 +53,7 @@ final class SequentialJob implements SequentialPipeline.Environment, AutoCloseab
   final JobSettings settings;
   private final TemporaryDirectory directory;
   private @Nullable JobProgram program;
+  private @Nullable Duration taskTimeout;
 
   SequentialJob(JobDefinition definition) throws IOException {
     this.definition = definition;
@@ -69,6 +71,13 @@ final class SequentialJob implements SequentialPipeline.Environment, AutoCloseab
     TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
     Locale.setDefault(Locale.ROOT);
     System.setOut(System.err);
+  }
+
+  /**
+   * Applies to the programs that are loaded later. Without it, as in a debugger, no task times out.
+   */
+  void setTaskTimeout(Duration timeout) {
+    taskTimeout = timeout;
   }
 
   int getReducerCount() {
@@ -131,8 +140,10 @@ final class SequentialJob implements SequentialPipeline.Environment, AutoCloseab
             PosixFilePermissions.fromString(artifact.executable() ? "r-x------" : "r--------"));
       }
     }
-    return ProgramLoader.withoutOptimization()
-        .loadProgram(programSettings, definition.program().parameters(), artifactDirectory);
+    JobProgram loaded =
+        ProgramLoader.withoutOptimization()
+            .loadProgram(programSettings, definition.program().parameters(), artifactDirectory);
+    return taskTimeout == null ? loaded : new TimedProgram(loaded, taskTimeout);
   }
 
   @Override

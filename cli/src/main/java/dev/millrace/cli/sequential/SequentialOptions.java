@@ -10,6 +10,7 @@ import dev.millrace.cli.support.JsonOption;
 import dev.millrace.cli.support.OptionChecks;
 import dev.millrace.engine.program.TaskFailure;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +66,7 @@ public final class SequentialOptions {
                 .checkColumns(
                     submission.isJson(), sequential ? Long.MAX_VALUE : COLUMN_CHECK_TIMEOUT_MILLIS);
           }
-          return totalOrder ? KeySampler.addKeyRanges(job) : job;
+          return totalOrder ? KeySampler.addKeyRanges(job, submission.getTaskTimeout()) : job;
         };
     OptionChecks.requireAtLeast("--sample", sampleRecordCount, 1);
     if (sampleRecordCount != null && replayLocation != null) {
@@ -77,7 +78,8 @@ public final class SequentialOptions {
     if (!sequential && sampleRecordCount == null && replayLocation == null) {
       return submission.runJob(definer);
     }
-    LocalResult result = runLocally(definer.call(), submission.isJson());
+    LocalResult result =
+        runLocally(definer.call(), submission.isJson(), submission.getTaskTimeout());
     String failure = result.summary().failure();
     if (submission.isJson()) {
       JsonOption.printJson(result);
@@ -114,8 +116,10 @@ public final class SequentialOptions {
     return command.root().commandLine().getParseResult().originalArgs();
   }
 
-  private LocalResult runLocally(JobDefinition definition, boolean json) throws IOException {
+  private LocalResult runLocally(JobDefinition definition, boolean json, Duration taskTimeout)
+      throws IOException {
     try (var job = new SequentialJob(definition)) {
+      job.setTaskTimeout(taskTimeout);
       try {
         if (replayLocation != null) {
           return SplitReplay.replaySplit(job, replayLocation);

@@ -92,6 +92,12 @@ public final class SchedulingOptions {
     return new SchedulingOptions();
   }
 
+  Duration getTaskTimeout() {
+    validateOptions();
+    return requireNonNullElse(
+        taskTimeout, Duration.ofMillis(ApiLimits.DEFAULT_TASK_TIMEOUT_MILLIS));
+  }
+
   void validateOptions() {
     OptionChecks.requireRange("--priority", priority, 0, ApiLimits.MAX_PRIORITY);
     OptionChecks.requireAtLeast("--max-attempts", maxAttempts, 1);

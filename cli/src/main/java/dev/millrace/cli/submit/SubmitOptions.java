@@ -7,6 +7,7 @@ import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.JsonOption;
 import dev.millrace.coordinator.http.api.JobSubmission;
 import dev.millrace.coordinator.http.api.Json;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Stack;
@@ -59,6 +60,10 @@ public final class SubmitOptions {
       }
       return false;
     }
+  }
+
+  public Duration getTaskTimeout() {
+    return scheduling.getTaskTimeout();
   }
 
   public boolean isJson() {

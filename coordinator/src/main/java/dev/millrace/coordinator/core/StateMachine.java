@@ -75,6 +75,10 @@ public final class StateMachine {
     return getRouter().chooseReplicaHosts();
   }
 
+  public boolean isDraining(String workerId) {
+    return state.isDraining(workerId);
+  }
+
   private EventRouter getRouter() {
     return requireNonNull(router, "becomeLeader has not been called");
   }

@@ -64,6 +64,11 @@ public final class LogWriter {
     leader = leader.toBuilder().setIsolated(isolated).build();
   }
 
+  /** Sets {@link LeaderInfo#getUnreachableUrisList} in later batches. */
+  public synchronized void setUnreachableUris(List<String> uris) {
+    leader = leader.toBuilder().clearUnreachableUris().addAllUnreachableUris(uris).build();
+  }
+
   public List<JobKey> getBlamedJobs() {
     return leader.getBlamedJobsList();
   }

@@ -2,6 +2,7 @@ package dev.millrace.coordinator.server;
 
 import com.google.protobuf.ByteString;
 import dev.millrace.coordinator.core.recovery.PackedAttempts;
+import dev.millrace.protocol.BuildId;
 import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.CoordinatorMessage;
@@ -53,7 +54,9 @@ final class ControlHandler implements MessageServer.Handler<WorkerMessage, Coord
     }
     try {
       if (!first.hasHeartbeat()) {
-        role.recordWorkerContact();
+        if (isAdmissibleRegistration(first)) {
+          role.recordWorkerContact();
+        }
         serveWorker(role.awaitLeader(), connection, first);
         reply.setRefused(
             Refused.newBuilder()
@@ -78,6 +81,14 @@ final class ControlHandler implements MessageServer.Handler<WorkerMessage, Coord
     }
   }
 
+  /** A worker that every coordinator like this one refuses is no reason to lead. */
+  private boolean isAdmissibleRegistration(WorkerMessage message) {
+    return message.hasInventoryPart()
+        || (message.hasRegister()
+            && message.getRegister().getIsolatesUsers() == isolatesUsers
+            && message.getRegister().getBuildId().equals(BuildId.CURRENT));
+  }
+
   /** Returns only if the worker differs from this coordinator in isolating users. */
   private void serveWorker(
       Leader leader,
@@ -90,7 +101,9 @@ final class ControlHandler implements MessageServer.Handler<WorkerMessage, Coord
     long nextProbeMillis = 0;
     try {
       for (WorkerMessage message = first; ; message = connection.receive()) {
-        role.recordWorkerContact();
+        if (isAdmissibleRegistration(message) || leader.hasUndrainedWorker()) {
+          role.recordWorkerContact();
+        }
         if (message.hasHeartbeat()
             && leader.mayHaveSuccessor()
             && MonotonicClock.getMillis() >= nextProbeMillis) {

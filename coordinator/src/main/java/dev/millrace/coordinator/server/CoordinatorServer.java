@@ -147,10 +147,7 @@ public final class CoordinatorServer implements AutoCloseable {
         delayMillis = config.getLogHeartbeatMillis() / 2;
         Standby.Election election = standby.awaitElection(identity, starting, backoff);
         LeaderClaim claim =
-            LeaderClaim.newBuilder()
-                .setFence(election.writer().getFirstPosition())
-                .setHttpUrl(identity.getHttpUrl())
-                .build();
+            Role.createClaim(election.writer().getFirstPosition(), identity.getHttpUrl());
         try (Leader leader = new Leader(config, storage, jobStorages, election);
             var _ = new TakeoverAnnouncer(election.predecessor(), claim, keys)) {
           LOG.info("Coordinator {} is the leader", identity.getCoordinatorId());

@@ -24,9 +24,11 @@ import dev.millrace.protocol.transport.MessageConnection;
 import dev.millrace.storage.HostPreferences;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
+import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +53,7 @@ import org.slf4j.LoggerFactory;
 final class Leader implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
   private static final long FINAL_COMPACTION_TIMEOUT_MILLIS = 2_000;
+  private static final long FINAL_TASK_LOG_TIMEOUT_MILLIS = 1_000;
   private static final int MAX_EVENTS_PER_STEP = 256;
   private static final int MAX_QUEUED_MESSAGES = 16_384;
   private static final long MAX_JOB_LOG_BYTES = 8L << 20;
@@ -86,6 +89,12 @@ final class Leader implements AutoCloseable {
   private final EventLoopWatchdog watchdog;
   private final Thread eventLoopThread;
   private final LogPosition fence;
+  private final PathProbes pathProbes;
+
+  /** For the event loop only. */
+  private final Map<Long, String> workerIdsByConnection = new HashMap<>();
+
+  private volatile boolean hasUndrainedWorker;
   private volatile boolean ended;
 
   Leader(ServerConfig config, Storage storage, JobStorages jobStorages, Standby.Election election) {
@@ -94,6 +103,7 @@ final class Leader implements AutoCloseable {
     this.storage = storage;
     machine = election.machine();
     fence = election.writer().getFirstPosition();
+    pathProbes = new PathProbes(config, new RoutingStorage());
     watchdog = new EventLoopWatchdog(machine.getJobMarker(), config.getHangTimeoutMillis());
     List<JobKey> blamedJobs = election.writer().getBlamedJobs();
     eventLoopThread =
@@ -181,6 +191,7 @@ final class Leader implements AutoCloseable {
         if (event instanceof Event.MessageReceived) {
           messagePermits.release();
         }
+        trackWorkerConnections(event);
         machine.apply(event, nowMillis);
         if (event instanceof Event.MessageReceived(long id, WorkerMessage message)
             && message.hasRegister()) {
@@ -194,6 +205,7 @@ final class Leader implements AutoCloseable {
       if (nowMillis >= nextTickMillis) {
         machine.apply(new Event.Tick(), nowMillis);
         log.renewLeadership();
+        hasUndrainedWorker = !workerIdsByConnection.values().stream().allMatch(machine::isDraining);
         nextTickMillis = nowMillis + StateMachine.TICK_INTERVAL_MILLIS;
       }
       if (nowMillis >= nextReplicaChoiceMillis) {
@@ -208,6 +220,20 @@ final class Leader implements AutoCloseable {
       executeEffects();
       watchdog.recordStep();
     }
+  }
+
+  private void trackWorkerConnections(Event event) {
+    if (event instanceof Event.MessageReceived(long connectionId, WorkerMessage message)
+        && message.hasRegister()
+        && message.getRegister().getBuildId().equals(config.core().buildId())) {
+      workerIdsByConnection.put(connectionId, message.getRegister().getWorkerId());
+    } else if (event instanceof Event.ConnectionClosed(long connectionId)) {
+      workerIdsByConnection.remove(connectionId);
+    }
+  }
+
+  boolean hasUndrainedWorker() {
+    return hasUndrainedWorker;
   }
 
   /** See {@link CoordinatorService#call}. */
@@ -337,6 +363,7 @@ final class Leader implements AutoCloseable {
     eventLoopThread.interrupt();
     log.stop();
     taskLogThread.interrupt();
+    pathProbes.close();
     storageThreads.shutdown();
     connections.close();
     inventories.close();
@@ -345,6 +372,7 @@ final class Leader implements AutoCloseable {
     try {
       // Lets the last batch of the log end, and the deletion of a finished job's staging directory.
       storageThreads.awaitTermination(1, TimeUnit.SECONDS);
+      taskLogThread.join(FINAL_TASK_LOG_TIMEOUT_MILLIS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -375,7 +403,12 @@ final class Leader implements AutoCloseable {
                       reply.completeExceptionally(new RequestRejectedException(reason, message)));
       case Command.RunStorageOperation(long id, String user, StorageOperation operation) ->
           runInBackground(
-              () -> events.add(new Event.StorageCompleted(id, runOperation(user, operation))));
+              () ->
+                  events.add(
+                      new Event.StorageCompleted(
+                          id,
+                          pathProbes.watchOperation(
+                              operation, () -> runOperation(user, operation)))));
       case Command.DeleteTaskLogs(JobKey job) -> taskLogs.deleteLogs(job);
       case Command.LogDiagnostic(boolean warning, String message) ->
           (warning ? LOG.atWarn() : LOG.atInfo()).log("{}", message);
@@ -424,7 +457,7 @@ final class Leader implements AutoCloseable {
   private void writeLog(BooleanSupplier isolated) {
     Thread.currentThread().setName("log-writer");
     try {
-      log.writeBatches(isolated);
+      log.writeBatches(isolated, pathProbes::listUnreachableUris);
     } catch (LeadershipLostException | InterruptedException e) {
       LOG.warn("No longer leading: {}", e.getMessage());
     } finally {

@@ -109,10 +109,12 @@ final class LogFlusher {
   }
 
   /** Writes batches until {@link #stop} is called. */
-  void writeBatches(BooleanSupplier isolated) throws LeadershipLostException, InterruptedException {
+  void writeBatches(BooleanSupplier isolated, Supplier<List<String>> unreachableUris)
+      throws LeadershipLostException, InterruptedException {
     while (awaitNextBatch()) {
       long startMillis = MonotonicClock.getMillis();
       writer.setIsolated(isolated.getAsBoolean());
+      writer.setUnreachableUris(unreachableUris.get());
       long startNanos = System.nanoTime();
       log.writeBatch();
       long batchNanos = System.nanoTime() - startNanos;

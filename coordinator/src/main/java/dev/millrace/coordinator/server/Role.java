@@ -15,8 +15,9 @@ import org.slf4j.LoggerFactory;
 final class Role {
   private static final Logger LOG = LoggerFactory.getLogger(Role.class);
   private static final long ELECTION_WAIT_MILLIS = 1_000;
-  private static final Comparator<LogPosition> LOG_ORDER =
-      Comparator.comparingLong(LogPosition::getGeneration).thenComparingLong(LogPosition::getIndex);
+  private static final Comparator<LeaderClaim> LOG_ORDER =
+      Comparator.comparingLong(LeaderClaim::getFenceGeneration)
+          .thenComparingLong(LeaderClaim::getFenceIndex);
 
   private final ServerConfig config;
   private volatile @Nullable Leader leader;
@@ -56,7 +57,7 @@ final class Role {
     Leader current = leader;
     if (current != null
         && successorUrl == null
-        && LOG_ORDER.compare(claim.getFence(), current.getFence()) > 0) {
+        && LOG_ORDER.compare(claim, createClaim(current.getFence(), "")) > 0) {
       LOG.warn("No longer leading: {} has taken over the log", claim.getHttpUrl());
       successorUrl = claim.getHttpUrl();
       leaderUrl = successorUrl;
@@ -66,9 +67,14 @@ final class Role {
 
   /** Describes the result of {@link #awaitLeader}. */
   synchronized LeaderClaim awaitOwnClaim() {
+    return createClaim(awaitLeader().getFence(), Objects.requireNonNull(leaderUrl));
+  }
+
+  static LeaderClaim createClaim(LogPosition fence, String httpUrl) {
     return LeaderClaim.newBuilder()
-        .setFence(awaitLeader().getFence())
-        .setHttpUrl(Objects.requireNonNull(leaderUrl))
+        .setFenceGeneration(fence.getGeneration())
+        .setFenceIndex(fence.getIndex())
+        .setHttpUrl(httpUrl)
         .build();
   }
 

@@ -11,6 +11,7 @@ import dev.millrace.protocol.security.ClusterKeys;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageUnavailableException;
+import dev.millrace.storage.routing.RoutingStorage;
 import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.List;
@@ -25,8 +26,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A leader is replaced when its process has exited, or when its log is silent and it also fails
  * a probe over the network. One that answers is replaced only if this standby would do better: it
- * can write the log and the leader cannot, or workers reach only this standby. Slow storage alone
- * therefore causes no takeover.
+ * can write the log or reach a job's path and the leader cannot, or workers reach only this
+ * standby. Slow storage alone therefore causes no takeover.
  */
 final class Standby {
   private static final Logger LOG = LoggerFactory.getLogger(Standby.class);
@@ -89,8 +90,8 @@ final class Standby {
         boolean probeAtOnce = firstReplay;
         firstReplay = false;
         LogWriter writer;
-        try {
-          writer = followLog(reader, probe, identity, probeAtOnce, backoff);
+        try (var paths = new PathProbes(config, new RoutingStorage())) {
+          writer = followLog(reader, probe, paths, identity, probeAtOnce, backoff);
         } finally {
           LogPosition end = reader.getPosition();
           knownEnd = () -> end;
@@ -133,6 +134,7 @@ final class Standby {
   private LogWriter followLog(
       LogReader reader,
       LeaderProbe probe,
+      PathProbes paths,
       LeaderInfo identity,
       boolean probeAtOnce,
       RetryBackoff backoff)
@@ -155,6 +157,8 @@ final class Standby {
         }
         boolean takeOver =
             leader == null || nowMillis - isolatedSinceMillis > config.takeoverTimeoutMillis();
+        takeOver |=
+            leader != null && hasNewBatches && paths.reachesAny(leader.getUnreachableUrisList());
         // A leader that is stopping closes its port first, and then still writes a snapshot.
         takeOver |= leader != null && !hasNewBatches && probe.hasExited(leader);
         if (leader != null && nowMillis - lastActivityMillis > config.getSuspicionMillis()) {

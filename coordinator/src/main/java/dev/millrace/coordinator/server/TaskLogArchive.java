@@ -68,8 +68,19 @@ final class TaskLogArchive {
         }
         Thread.sleep(Math.max(MIN_SAVE_INTERVAL_MILLIS, writtenBytes / MAX_BYTES_PER_MILLI));
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+    } catch (InterruptedException _) {
+      saveLastChanges();
+    }
+  }
+
+  /** The workers would resend them to a successor, but they may be stopping too. */
+  private void saveLastChanges() {
+    try {
+      if (loaded.getCount() == 0 && store.hasChangedJobs()) {
+        saveChangedJobs();
+      }
+    } catch (StorageException | InterruptedException e) {
+      LOG.warn("The latest task logs were not saved: {}", e.getMessage());
     }
   }
 

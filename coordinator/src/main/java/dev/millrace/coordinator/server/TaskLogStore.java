@@ -88,6 +88,10 @@ final class TaskLogStore {
     return taken;
   }
 
+  synchronized boolean hasChangedJobs() {
+    return !changedJobs.isEmpty();
+  }
+
   List<AttemptLog> readLogs(JobKey job) {
     Map<AttemptId, SortedMap<Long, ByteString>> fragmentsByAttempt = new LinkedHashMap<>();
     for (TaskLog entry : copyEntries(job)) {

@@ -115,6 +115,15 @@ class LastingFaultTest {
     assertThat(cluster.awaitCommit(job).attempts().failed()).isPositive();
   }
 
+  @Test
+  void reducersThatWaitForAVerySlowSourceDoNotPreventItsReruns() {
+    cluster.addWorkers(1, 3); // It holds too many outputs for the reducers to count as idle.
+    ModelJob wide = new ModelJob("wide", 49, 7);
+    wide.segmentBytes = 4 << 20;
+    cluster.workers.getLast().outboundSlowdown = cluster.linkBytesPerMilli / 60;
+    assertThat(cluster.runJob(wide).summary().elapsedMillis()).isLessThan(40_000);
+  }
+
   /** The disks hold 20 map outputs in all. */
   private void submitToSmallDisks(ModelJob submitted) {
     cluster.workers.forEach(worker -> worker.diskCapacityBytes = 5 * submitted.segmentBytes);

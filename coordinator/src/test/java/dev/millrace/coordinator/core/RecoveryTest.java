@@ -244,6 +244,19 @@ class RecoveryTest {
     assertThat(cluster.runJob(job).attempts().failed()).isZero();
   }
 
+  @Test
+  void aSuccessorUndoesTheDrainOfAWorkerThatItHasNotSeen() {
+    ModelCluster small = ModelCluster.withWorkers(1);
+    small.sendRequest(new Request.DrainWorker(ModelCluster.ADMINISTRATOR, "worker-0", true));
+    small.workers.getFirst().killProcess();
+    small.restartCoordinator();
+
+    small.sendRequest(new Request.DrainWorker(ModelCluster.ADMINISTRATOR, "worker-0", false));
+
+    small.workers.getFirst().restartProcess(false);
+    small.runJob(new ModelJob("later", 1, 1));
+  }
+
   /** Runs the job until its first reducers are in the middle of their fetches. */
   private void startShuffle() {
     job.segmentBytes = 2 << 20;

@@ -179,6 +179,9 @@ class RetryTest {
     List<String> busyIds =
         cluster.getTimeline(backlog).stream().map(AttemptView::workerId).toList();
     job.mapCpuMillis = 10;
+    if (cause == FailureCause.USER_CODE) {
+      cluster.workers.forEach(worker -> worker.diskCapacityBytes = 2 << 20);
+    }
     failAttempts(cause, (workerId, id) -> id.getTaskIndex() == 3 && !busyIds.contains(workerId));
     cluster.awaitCommit(job);
   }

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.model.ModelWorker;
+import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.MapResult;
 import dev.millrace.protocol.message.VerifyMode;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.ToIntBiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +56,53 @@ class SkippedRecordsTest {
   void aMapThatNeverSkipsTheSameRecordsFailsTheJob() {
     submitJob((_, attempt) -> attempt.getNumber() + 1);
     assertThat(cluster.awaitEnd(job).summary().failure()).contains("another attempt mapped");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"EXECUTOR_KILLED", "STORAGE_UNAVAILABLE", "RESOURCE_ERROR"})
+  void temporaryFailuresOfTheOtherWorkerDoNotLetAWorkerConfirmItself(FailureCause cause) {
+    cluster.workers.getLast().killProcess();
+    submitJob((workerId, _) -> workerId.equals("worker-0") ? 5 : 0);
+    failConfirmations(cause, 4);
+    assertThat(cluster.awaitCommit(job).counters()).containsEntry("mapped", 12 * 100L);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STORAGE_REFUSED", "STORAGE_UNAVAILABLE", "WORKER_FAULT"})
+  void theOnlyWorkerThatCanRunATaskConfirmsItself(FailureCause cause) {
+    cluster.workers.getLast().killProcess();
+    submitJob((_, _) -> 1);
+    failConfirmations(cause, Integer.MAX_VALUE);
+    assertThat(cluster.awaitCommit(job).counters()).containsEntry("mapped", 12 * 99L);
+  }
+
+  @Test
+  void doesNotWaitForWorkersThatAHigherPriorityHolds() {
+    ModelJob billing = new ModelJob("billing", 2, 0);
+    billing.mapCpuMillis = 3_600_000;
+    billing.request.setPriority(8).setVerify(VerifyMode.VERIFY_OFF);
+    cluster.submitJob(billing);
+    submitJob((_, _) -> 1);
+    assertThat(cluster.awaitCommit(job).counters()).containsEntry("mapped", 12 * 99L);
+  }
+
+  /** Fails the first attempts on worker-1 of each map that has run on worker-0. */
+  private void failConfirmations(FailureCause cause, int maxFailureCount) {
+    Map<Integer, Integer> failureCounts = new HashMap<>();
+    job.outcomeEditor =
+        job.outcomeEditor.andThen(
+            (workerId, ended) -> {
+              int mapIndex = ended.getAttempt().getTaskIndex();
+              if (!ended.getResult().hasMap()) {
+                return;
+              }
+              if (workerId.equals("worker-0")) {
+                failureCounts.putIfAbsent(mapIndex, 0);
+              } else if (failureCounts.containsKey(mapIndex)
+                  && failureCounts.merge(mapIndex, 1, Integer::sum) <= maxFailureCount) {
+                ended.setFailure(AttemptFailure.newBuilder().setCause(cause));
+              }
+            });
   }
 
   private void submitJob(ToIntBiFunction<String, AttemptId> skippedCounts) {

@@ -389,6 +389,36 @@ class CoordinatorServerTest {
     }
   }
 
+  @Test
+  void drainedAndRefusedWorkersDoNotKeepALeaderThatOthersCannotReach() throws Exception {
+    CoordinatorServer first = awaitLeader(startServer("first", 1_000), "first");
+    CoordinatorServer second = awaitLeader(startServer("second", 1_000), "first");
+    try (var drained = registerWorker(first)) {
+      assertThat(drained.receive().hasRegistered()).isTrue();
+      first
+          .getService()
+          .call(new Request.DrainWorker(new Caller("admin", true, 9), "worker", true));
+      for (boolean registered = false; !registered; Thread.sleep(100)) {
+        drained.send(
+            WorkerMessage.newBuilder().setHeartbeat(Heartbeat.getDefaultInstance()).build());
+        try (var refused =
+                MessageConnection.<CoordinatorMessage, WorkerMessage>connect(
+                    new HostPort("127.0.0.1", first.getControlPort()),
+                    keys,
+                    CoordinatorMessage.parser(),
+                    Duration.ofSeconds(30));
+            var usable = registerWorker(second)) {
+          refused.send(
+              WorkerMessage.newBuilder()
+                  .setRegister(Register.newBuilder().setBuildId("other"))
+                  .build());
+          registered = usable.receive().hasRegistered();
+        }
+      }
+    }
+    assertThat(awaitLeader(first, "second").getService().getLeadership().leading()).isFalse();
+  }
+
   private CoordinatorServer startServer(String httpUrl) throws IOException {
     return startServer(httpUrl, 3_000);
   }

@@ -1,6 +1,7 @@
 package dev.millrace.coordinator.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import dev.millrace.coordinator.commit.UnreadableStorage;
@@ -74,6 +75,21 @@ class TaskLogStoreTest {
     new TaskLogArchive(storage, StoragePath.of(directory), store).loadFiles();
 
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void aStoppingLeaderSavesTheLatestFragments(@TempDir Path directory) throws Exception {
+    Thread writer = Thread.ofPlatform().start(openArchive(directory, store)::mirrorLogs);
+    appendLog(1, 0, ByteString.copyFromUtf8("a"));
+    await().forever().until(() -> !store.hasChangedJobs());
+    appendLog(1, 0, ByteString.copyFromUtf8("b"));
+
+    writer.interrupt();
+    writer.join();
+
+    TaskLogStore successor = new TaskLogStore(3_000, 5_000);
+    openArchive(directory, successor);
+    assertThat(successor.readLogs(createKey(1))).extracting(AttemptLog::text).containsExactly("ab");
   }
 
   private static TaskLogArchive openArchive(Path directory, TaskLogStore store) throws IOException {

@@ -37,7 +37,7 @@ final class CombineLoop implements Runnable, Consumer<Object> {
     while (cursor.nextGroup()) {
       combineGroup();
     }
-    batch.flushTo(sink);
+    guard.flushBatch(batch, sink);
   }
 
   private void combineGroup() {
@@ -53,7 +53,7 @@ final class CombineLoop implements Runnable, Consumer<Object> {
 
   @Override
   public void accept(Object value) {
-    guard.checkAccess();
+    guard.checkWrite();
     int keyStart = batch.getByteCount();
     int keyEnd = keyStart + cursor.getKeyLength();
     System.arraycopy(

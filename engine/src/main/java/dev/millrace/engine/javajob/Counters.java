@@ -27,6 +27,7 @@ final class Counters {
     @Override
     public void add(long amount) {
       checkThread();
+      guard.recordProgress();
       if (lastRecordNumber != recordNumber) {
         lastRecordNumber = recordNumber;
         totalBeforeRecord = total;
@@ -72,6 +73,7 @@ final class Counters {
 
   void startRecord() {
     recordNumber++;
+    guard.recordProgress();
   }
 
   void discardRecord() {

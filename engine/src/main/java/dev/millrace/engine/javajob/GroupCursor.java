@@ -61,6 +61,7 @@ final class GroupCursor {
       isGroupEnded = !nextKeyOfGroup();
     }
     groupNumber++;
+    guard.recordProgress();
     if (isInputEnded || !(hasPendingKey || input.nextKey())) {
       return false;
     }
@@ -85,6 +86,7 @@ final class GroupCursor {
     try {
       while (!isGroupEnded) {
         if (input.nextValue()) {
+          guard.recordProgress();
           if (aggregator != null) {
             foldKey(aggregator);
             checkOverflow(aggregator);

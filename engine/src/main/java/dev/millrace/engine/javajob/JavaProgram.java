@@ -12,13 +12,21 @@ import dev.millrace.engine.program.ResultSink;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TaskFailure;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
 /** A Java job with its parameters and side files. */
 final class JavaProgram implements JobProgram {
+
+  private static final Set<TaskFailure.Kind> FAULT_KINDS =
+      Set.of(
+          TaskFailure.Kind.STORAGE_UNAVAILABLE,
+          TaskFailure.Kind.WORKER_FAULT,
+          TaskFailure.Kind.CANCELLED);
 
   private final JobCode code;
   private final JobParameters parameters;
@@ -126,8 +134,18 @@ final class JavaProgram implements JobProgram {
       instance.runLoop(loopFactory.apply(instance));
     } catch (RuntimeException | Error failure) {
       sideFiles.retainLookupTables(); // The others were not checked.
+      if (thread.isInterrupted()
+          && !context.isCancelled()
+          && failure instanceof TaskFailure symptom
+          && FAULT_KINDS.contains(symptom.getKind())) {
+        throw new TaskFailure(
+            TaskFailure.Kind.USER_CODE,
+            "The job interrupted its thread during the engine's I/O",
+            symptom);
+      }
       throw failure;
     } finally {
+      Thread.interrupted(); // The flag ends with the job instance. A cancellation has its own.
       thread.setContextClassLoader(engineLoader);
     }
   }

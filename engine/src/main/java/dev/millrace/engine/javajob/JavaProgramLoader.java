@@ -90,15 +90,18 @@ public final class JavaProgramLoader {
       return step.load();
     } catch (ZipException | IllegalArgumentException exception) {
       throw new TaskFailure(
-          TaskFailure.Kind.INVALID_JOB,
+          exception instanceof ZipException
+              ? TaskFailure.Kind.RESOURCE_ERROR
+              : TaskFailure.Kind.INVALID_JOB,
           className + " is not a valid job: " + exception.getMessage(),
           exception);
     } catch (ClassNotFoundException
         | TypeNotPresentException
         | SecurityException
         | LinkageError thrown) {
+      // A class loader reports an I/O error as a missing class, and workers' JDKs can differ.
       throw new TaskFailure(
-          TaskFailure.Kind.INVALID_JOB,
+          TaskFailure.Kind.RESOURCE_ERROR,
           UserErrors.createFailure("Cannot load " + className, thrown).getMessage(),
           thrown);
     } catch (IOException exception) {

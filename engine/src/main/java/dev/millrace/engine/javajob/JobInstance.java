@@ -184,7 +184,10 @@ final class JobInstance implements JobContext {
   @Override
   public <K, V> Lookup<K, V> loadLookup(String stageName, Class<K> keyType, Class<V> resultType) {
     try {
-      return new StageLookup<>(this, sideFiles, stageName, keyType, resultType);
+      guard.suspendInterrupt();
+      var lookup = new StageLookup<>(this, sideFiles, stageName, keyType, resultType);
+      guard.resumeInterrupt();
+      return lookup;
     } catch (TaskFailure failure) {
       guard.recordFailure(failure);
       throw failure;

@@ -68,6 +68,7 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
 
   @Override
   public void run() {
+    guard.suspendInterrupt();
     if (results != null) {
       while (results.readBlock(input)) {
         context.checkCancelled();
@@ -94,18 +95,21 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
     context.addInputRecords(inputRecordCount);
     isBatchDiscardable = false;
     try {
+      guard.resumeInterrupt();
       job.finishMap(this);
     } catch (Throwable thrown) {
       throw guard.toFailure("finishMap failed", thrown);
     }
     guard.throwIfFailed();
-    batch.flushTo(sink);
+    guard.flushBatch(batch, sink);
   }
 
   private void mapBlock(LineBlock block) {
     int lineIndex = 0;
     while (lineIndex < block.getLineCount()) {
+      guard.resumeInterrupt();
       lineIndex = fillBatch(block, lineIndex);
+      guard.suspendInterrupt();
       guard.throwIfFailed();
       if (batch.isFull()) {
         batch.flushTo(sink);
@@ -133,7 +137,9 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
   private void mapBlock(RowBatch rows, RecordFactory factory) {
     int row = 0;
     while (row < rows.getRowCount()) {
+      guard.resumeInterrupt();
       row = fillBatch(rows, factory, row);
+      guard.suspendInterrupt();
       guard.throwIfFailed();
       if (batch.isFull()) {
         batch.flushTo(sink);
@@ -179,7 +185,7 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
 
   @Override
   public void emit(Object key, Object value) {
-    guard.checkAccess();
+    guard.checkWrite();
     int keyStart = batch.getByteCount();
     int keyEnd = keyCodec.encode(key, batch, keyStart);
     int partition =

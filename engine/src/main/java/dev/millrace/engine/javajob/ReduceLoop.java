@@ -138,7 +138,7 @@ final class ReduceLoop implements Runnable, Output {
   }
 
   private void startRow() {
-    guard.checkAccess();
+    guard.checkWrite();
     if (!isKeyFormatted) {
       formatKey();
     }

@@ -107,7 +107,7 @@ final class ResultOutput implements Output {
   }
 
   private void addRecord(@Nullable Object value) {
-    instance.guard.checkAccess();
+    instance.guard.checkWrite();
     int keyStart = batch.getByteCount();
     int keyEnd = keyStart + cursor.getKeyLength();
     try {

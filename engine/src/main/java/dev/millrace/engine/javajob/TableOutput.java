@@ -76,7 +76,7 @@ final class TableOutput implements Output {
 
   /** Records any failure, because user code may catch it and the row may be half written. */
   private void writeRow(Object... values) {
-    instance.guard.checkAccess();
+    instance.guard.checkWrite();
     try {
       row.clear();
       cursor.addGroupColumns(row);

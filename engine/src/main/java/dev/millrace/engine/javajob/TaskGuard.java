@@ -19,8 +19,39 @@ final class TaskGuard {
 
   private volatile @Nullable Throwable failure;
 
+  /** Other threads read it without synchronization, which would slow each record. */
+  private long progressCount;
+
+  /** Whether user code has set the thread's interrupt flag, which the engine has since cleared. */
+  private boolean hasSuspendedInterrupt;
+
   TaskGuard(TaskContext context) {
     this.context = context;
+    context.setProgressCounter(() -> progressCount);
+  }
+
+  /** Resets the no-progress timeout. Only for the task's thread. */
+  void recordProgress() {
+    progressCount++;
+  }
+
+  /** Precedes the engine's I/O, which the job's interrupt flag would abort. */
+  void suspendInterrupt() {
+    hasSuspendedInterrupt |= Thread.interrupted();
+  }
+
+  /** Precedes the return to user code. */
+  void resumeInterrupt() {
+    if (hasSuspendedInterrupt) {
+      hasSuspendedInterrupt = false;
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Like {@link #checkAccess}, for a call that writes a result. */
+  void checkWrite() {
+    checkAccess();
+    recordProgress();
   }
 
   /** Fails the task unless the caller is the thread of a running task. */
@@ -85,7 +116,9 @@ final class TaskGuard {
   /** Flushes on behalf of user code. */
   void flushBatch(RecordBatch batch, RecordSink sink) {
     try {
+      suspendInterrupt();
       batch.flushTo(sink);
+      resumeInterrupt();
     } catch (RuntimeException | Error thrown) {
       recordFailure(thrown);
       throw thrown;

@@ -53,10 +53,12 @@ public final class OutputWriter implements RowSink, AutoCloseable {
     this.storage = storage;
     this.path = path;
     compressed = compression != OutputCompression.NONE;
+    boolean wasInterrupted = Thread.interrupted();
     try {
       file = storage.createFile(path);
       stored = new ChecksummedStream(file);
       compressor = compression.openCompressor(stored);
+      restoreInterrupt(wasInterrupted);
     } catch (IOException e) {
       throw StorageFailures.toTaskFailure(e);
     }
@@ -122,7 +124,20 @@ public final class OutputWriter implements RowSink, AutoCloseable {
     position = 0;
   }
 
+  /** The caller may be user code that has set the interrupt flag, which would abort the I/O. */
+  private static void restoreInterrupt(boolean wasInterrupted) {
+    if (wasInterrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
   private void writeBlock(byte[] bytes, int offset, int length) {
+    boolean wasInterrupted = Thread.interrupted();
+    dispatchBlock(bytes, offset, length);
+    restoreInterrupt(wasInterrupted);
+  }
+
+  private void dispatchBlock(byte[] bytes, int offset, int length) {
     if (backgroundWriter != null) {
       backgroundWriter.writeBytes(bytes, offset, length);
       return;

@@ -5,11 +5,13 @@ import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.scratch.CheckedRecords;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -25,6 +27,7 @@ public final class CombinerOutput implements RecordSink, AutoCloseable {
   private final RecordBatch accepted;
   private final DataOutputStream keyWriter;
   private final DataInputStream keyReader;
+  private final CheckedRecords keyRecords = new CheckedRecords();
   private long pendingKeyCount;
   private byte[] currentKey = {};
   private int currentPartition = -1;
@@ -46,9 +49,12 @@ public final class CombinerOutput implements RecordSink, AutoCloseable {
   /** Records that the current key of {@code input} is being sent to the combiner. */
   public void addSentKey(SortedRecords input) {
     try {
-      keyWriter.writeInt(input.getPartition());
-      keyWriter.writeInt(input.getKeyLength());
-      keyWriter.write(input.getKeyBytes(), input.getKeyOffset(), input.getKeyLength());
+      keyRecords.writeRecord(
+          keyWriter,
+          ByteBuffer.allocate(Integer.BYTES + input.getKeyLength())
+              .putInt(input.getPartition())
+              .put(input.getKeyBytes(), input.getKeyOffset(), input.getKeyLength())
+              .array());
       pendingKeyCount++;
     } catch (IOException e) {
       throw TaskFailure.forDiskError(e);
@@ -97,9 +103,10 @@ public final class CombinerOutput implements RecordSink, AutoCloseable {
                 + " A combiner must keep its keys and their order.");
       }
       pendingKeyCount--;
-      currentPartition = keyReader.readInt();
-      currentKey = new byte[keyReader.readInt()];
-      keyReader.readFully(currentKey);
+      ByteBuffer record = keyRecords.readRecord(keyReader);
+      currentPartition = record.getInt();
+      currentKey = new byte[record.remaining()];
+      record.get(currentKey);
     }
   }
 }

@@ -4,6 +4,7 @@ import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -46,10 +47,10 @@ public final class CommandFiles implements AutoCloseable {
     try {
       body.accept(runner);
     } catch (TaskFailure e) {
-      checkFiles(runner);
+      checkFiles(runner, context);
       throw e;
     }
-    checkFiles(runner);
+    checkFiles(runner, context);
   }
 
   @Override
@@ -59,7 +60,8 @@ public final class CommandFiles implements AutoCloseable {
   }
 
   /** Returns the entries that it creates in {@code workingDirectory}. */
-  List<Path> linkFiles(Path workingDirectory, TaskContext context) throws IOException {
+  List<Path> linkFiles(Path workingDirectory, TaskContext context, FileChecksums checksums)
+      throws IOException {
     List<Path> links = new ArrayList<>();
     try (DirectoryStream<Path> artifacts = Files.newDirectoryStream(artifactDirectory)) {
       for (Path artifact : artifacts) {
@@ -72,7 +74,9 @@ public final class CommandFiles implements AutoCloseable {
         }
         Optional<byte[]> script = ScriptText.convertScript(artifact);
         if (script.isPresent()) {
-          Files.write(target, script.get());
+          try (OutputStream output = checksums.createFile(target)) {
+            output.write(script.get());
+          }
           Files.setPosixFilePermissions(target, Files.getPosixFilePermissions(artifact));
         } else {
           Files.createSymbolicLink(target, artifact.toAbsolutePath());
@@ -91,7 +95,7 @@ public final class CommandFiles implements AutoCloseable {
     return archive;
   }
 
-  private void checkFiles(CommandRunner runner) {
+  private void checkFiles(CommandRunner runner, TaskContext context) {
     if (!Files.isDirectory(runner.getWorkingDirectory())) {
       throw new TaskFailure(
           TaskFailure.Kind.ARTIFACT_MODIFIED, "The task's working directory was deleted");
@@ -104,8 +108,14 @@ public final class CommandFiles implements AutoCloseable {
                 .formatted(link.getFileName()));
       }
     }
+    Optional<Path> changedScript = runner.findChangedScript();
+    if (changedScript.isPresent()) {
+      throw new TaskFailure(
+          TaskFailure.Kind.ARTIFACT_MODIFIED,
+          "The task's copy of " + changedScript.get().getFileName() + " was deleted or modified");
+    }
     for (Map.Entry<String, UnpackedArchive> entry : archivesByName.entrySet()) {
-      Optional<Path> changedFile = entry.getValue().findChangedFile();
+      Optional<Path> changedFile = entry.getValue().findChangedFile(context);
       if (changedFile.isPresent()) {
         close();
         throw new TaskFailure(

@@ -6,12 +6,14 @@ import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Runs a task's commands in a private working directory that links to the job's shipped files. */
 public final class CommandRunner {
@@ -36,16 +38,28 @@ public final class CommandRunner {
   private final TaskContext context;
   private final Path workingDirectory;
   private final List<Path> links;
+  private final FileChecksums scriptChecksums = new FileChecksums();
 
   public CommandRunner(TaskContext context, CommandFiles files) {
     this.context = context;
     try {
       Path scratchDirectory = Files.createDirectories(context.getScratchDirectory());
       workingDirectory = Files.createTempDirectory(scratchDirectory, "work-").toAbsolutePath();
-      links = files.linkFiles(workingDirectory, context);
+      links = files.linkFiles(workingDirectory, context, scriptChecksums);
     } catch (IOException e) {
       throw TaskFailure.forDiskError(e);
     }
+  }
+
+  /** Writes a file that must be unchanged when the task's commands have ended. */
+  public void writeScript(Path file, String text) throws IOException {
+    try (OutputStream output = scriptChecksums.createFile(file)) {
+      output.write(text.getBytes(UTF_8));
+    }
+  }
+
+  Optional<Path> findChangedScript() {
+    return scriptChecksums.findChangedFile(context);
   }
 
   List<Path> getLinks() {
@@ -85,7 +99,9 @@ public final class CommandRunner {
       supervisor = createProcessBuilder(arguments, environment).start();
     } catch (IOException e) {
       throw new TaskFailure(
-          TaskFailure.Kind.USER_CODE, description + " cannot be started: " + e.getMessage(), e);
+          TaskFailure.Kind.RESOURCE_ERROR,
+          description + " cannot be started: " + e.getMessage(),
+          e);
     }
     try (var process = new PipedProcess(supervisor, description, context)) {
       process.exchangeBytes(producer, consumer);

@@ -48,6 +48,7 @@ final class UnpackedArchive {
   private final Map<Path, Path> linkTargetsByPath = new LinkedHashMap<>();
 
   private final byte[] buffer = new byte[64 << 10];
+  private final FileChecksums checksums = new FileChecksums();
   private long totalBytes;
   private int entryCount;
 
@@ -88,11 +89,13 @@ final class UnpackedArchive {
   }
 
   /** Returns the relative path of a file that has been deleted or modified. */
-  Optional<Path> findChangedFile() {
+  Optional<Path> findChangedFile(TaskContext checkingTask) {
     return statesByPath.entrySet().stream()
         .filter(entry -> !findState(entry.getKey()).equals(Optional.of(entry.getValue())))
-        .map(entry -> directory.relativize(entry.getKey()))
-        .findAny();
+        .map(Map.Entry::getKey)
+        .findAny()
+        .or(() -> checksums.findChangedFile(checkingTask))
+        .map(directory::relativize);
   }
 
   void deleteFiles() {
@@ -209,7 +212,7 @@ final class UnpackedArchive {
     if (Files.isDirectory(path)) {
       throw new IOException(directory.relativize(path) + " is both a file and a directory");
     }
-    try (OutputStream output = Uncheck.get(() -> Files.newOutputStream(path))) {
+    try (OutputStream output = Uncheck.get(() -> checksums.createFile(path))) {
       copyContent(content, output);
     }
     Files.setPosixFilePermissions(

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ public final class TaskContext {
   private volatile @Nullable Storage storage;
   private @Nullable RowShape rowShape;
   private volatile boolean cancelled;
+  private volatile LongSupplier progressCounter = () -> 0;
   private volatile Supplier<Optional<String>> keyDescriber = Optional::empty;
 
   /** Creates the context of a task that skips no bad records. */
@@ -112,9 +114,17 @@ public final class TaskContext {
     progressCount.incrementAndGet();
   }
 
-  /** Returns the number of {@link #reportProgress} calls. */
+  /**
+   * Adds a count that is cheaper to advance than by {@link #reportProgress}. Any thread reads it.
+   */
+  public void setProgressCounter(LongSupplier counter) {
+    progressCount.addAndGet(progressCounter.getAsLong());
+    progressCounter = counter;
+  }
+
+  /** Returns a number that changes whenever the task makes progress. */
   public long getProgressCount() {
-    return progressCount.get();
+    return progressCount.get() + progressCounter.getAsLong();
   }
 
   /** Sets the source of {@link #describeCurrentKey}, which any thread may call. */

@@ -141,6 +141,7 @@ final class FrameReader implements PipeProtocol.Consumer {
                 .trySkipRecord(
                     getText(0), getLong(1), line, getText(3), /* isRejectedByEngine= */ false));
       }
+      case FrameType.PROGRESS -> checkFrame(partCount == 0);
       case FrameType.BLANK_ROW -> blankRowCount++;
       case FrameType.COUNTER -> {
         checkFrame(partCount == 2);

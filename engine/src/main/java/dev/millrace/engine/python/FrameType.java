@@ -32,6 +32,9 @@ final class FrameType {
   /** From Python, without parts: {@code map} raised for a blank row, which is thus no record. */
   static final byte BLANK_ROW = 'S';
 
+  /** From Python, without parts: it resets the no-progress timeout, as any output does. */
+  static final byte PROGRESS = 'G';
+
   /** From Python: a counter's name and 64-bit amount. */
   static final byte COUNTER = 'C';
 

@@ -156,15 +156,12 @@ public final class PythonProgram implements JobProgram {
         frames.write(block.getBytes(), 0, block.getLength());
       } while (block.getLength() > 0);
     }
+    var runner = new CommandRunner(context, files);
     var command =
         new ArrayList<>(
-            prepareCommand(context, context.getPartitionCount() == 0 ? "map-only" : "map"));
+            prepareCommand(context, runner, context.getPartitionCount() == 0 ? "map-only" : "map"));
     command.add(frameFile.toString());
-    return new CommandRunner(context, files)
-        .createProcessBuilder(command, Map.of())
-        .inheritIO()
-        .start()
-        .waitFor();
+    return runner.createProcessBuilder(command, Map.of()).inheritIO().start().waitFor();
   }
 
   @Override
@@ -200,9 +197,12 @@ public final class PythonProgram implements JobProgram {
   private void runPhase(
       TaskContext context, String phase, PipeProtocol.Producer input, FrameReader output) {
     String description = getInterpreter() + ", running " + getJobFile() + ",";
-    String command = "exec " + ShellWords.quoteWords(prepareCommand(context, phase));
     files.runCommands(
-        context, runner -> runner.runCommand(description, command, Map.of(), input, output));
+        context,
+        runner -> {
+          String command = "exec " + ShellWords.quoteWords(prepareCommand(context, runner, phase));
+          runner.runCommand(description, command, Map.of(), input, output);
+        });
   }
 
   private String getInterpreter() {
@@ -210,12 +210,12 @@ public final class PythonProgram implements JobProgram {
   }
 
   /** Writes the runtime's scripts to the task's scratch directory. */
-  private List<String> prepareCommand(TaskContext context, String phase) {
+  private List<String> prepareCommand(TaskContext context, CommandRunner runner, String phase) {
     Path directory = context.getScratchDirectory().toAbsolutePath().resolve("python-runtime");
     try {
       Files.createDirectories(directory);
       for (String name : RUNTIME_SCRIPTS) {
-        Files.writeString(
+        runner.writeScript(
             directory.resolve(name), CommandRunner.readScript(PythonProgram.class, name));
       }
     } catch (IOException e) {

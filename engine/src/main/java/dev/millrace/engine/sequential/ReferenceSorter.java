@@ -3,6 +3,7 @@ package dev.millrace.engine.sequential;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.scratch.CheckedRecords;
 import dev.millrace.storage.IoErrors;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -10,6 +11,7 @@ import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -122,6 +124,7 @@ final class ReferenceSorter implements RecordSink, Closeable {
   /** Sorted entries in an unlinked file, whose space is freed however the process ends. */
   private final class RunFile implements Iterator<Entry> {
     private final DataInputStream input;
+    private final CheckedRecords records = new CheckedRecords();
     private int remainingCount;
 
     RunFile(List<Entry> entries) throws IOException {
@@ -130,12 +133,14 @@ final class ReferenceSorter implements RecordSink, Closeable {
           new DataOutputStream(
               new BufferedOutputStream(Files.newOutputStream(path), FILE_BUFFER_BYTES))) {
         for (Entry entry : entries) {
-          output.writeInt(entry.partition());
-          output.writeInt(entry.key().length);
-          output.write(entry.key());
-          output.writeLong(entry.emissionIndex());
-          output.writeInt(entry.value().length);
-          output.write(entry.value());
+          records.writeRecord(
+              output,
+              ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
+                  .putInt(entry.partition())
+                  .putLong(entry.emissionIndex())
+                  .array());
+          records.writeRecord(output, entry.key());
+          records.writeRecord(output, entry.value());
         }
       }
       input =
@@ -154,16 +159,15 @@ final class ReferenceSorter implements RecordSink, Closeable {
     public Entry next() {
       remainingCount--;
       try {
-        return new Entry(input.readInt(), readByteArray(), input.readLong(), readByteArray());
+        ByteBuffer header = records.readRecord(input);
+        return new Entry(header.getInt(), readByteArray(), header.getLong(), readByteArray());
       } catch (IOException e) {
         throw createScratchFailure(e);
       }
     }
 
     private byte[] readByteArray() throws IOException {
-      byte[] bytes = new byte[input.readInt()];
-      input.readFully(bytes);
-      return bytes;
+      return records.readRecord(input).array();
     }
   }
 }

@@ -44,8 +44,9 @@ class Parameters(dict):
 class Context:
     """Passed to each function that has a last parameter named context."""
 
-    def __init__(self, parameters):
+    def __init__(self, parameters, report_progress):
         self.parameters = parameters
+        self._report_progress = report_progress
         self.input_path = None
         self.header = None
         self.pending_counts = {}
@@ -53,6 +54,7 @@ class Context:
 
     def increment_counter(self, name, amount=1):
         self.pending_counts[name] = self.pending_counts.get(name, 0) + operator.index(amount)
+        self._report_progress()
 
     def parse_tsv(self, line, delimiter=None):
         """Returns the line's fields: a list, or with --header a dict by column name."""

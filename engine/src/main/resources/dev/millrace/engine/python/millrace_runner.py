@@ -12,6 +12,7 @@ from millrace_hash import pin_none_hash
 
 pin_none_hash()  # It must precede the other imports.
 
+import _thread
 import collections
 import csv
 import errno
@@ -22,6 +23,7 @@ import os
 import pickle
 import struct
 import sys
+import time
 import types
 
 from millrace_codec import UnsupportedKeyError, decode_key, encode_key, format_row
@@ -48,6 +50,7 @@ RESOURCE_ERRNOS = (  # As in ResourceErrors.java.
     errno.ESTALE,
 )
 MAX_CAUSE_COUNT = 16
+PROGRESS_INTERVAL_SECONDS = 0.1
 
 
 class TaskFailure(Exception):
@@ -65,7 +68,9 @@ class Task:
         self.frames = self.read_frames()
         strings = [part.decode() for part in next(self.frames)]
         self.parameters = Parameters(zip(strings[::2], strings[1::2]))
-        self.context = Context(self.parameters)
+        self.context = Context(self.parameters, self.report_progress)
+        self.owner = os.getpid(), _thread.get_ident()
+        self.next_progress_time = 0
         self.counters = collections.Counter()
         self.output_type = b"R"
         self.output = []
@@ -85,6 +90,22 @@ class Task:
     def write_frame(self, frame_type, parts):
         self.sink.write(struct.pack(f"<cI{len(parts)}I", frame_type, len(parts), *map(len, parts)))
         self.sink.write(b"".join(parts))
+
+    def report_progress(self):
+        """Resets the no-progress timeout, which cannot see what stays in a buffer."""
+        now = time.monotonic()
+        # A job's own thread or child process must not write into another frame.
+        if now >= self.next_progress_time and self.owner == (os.getpid(), _thread.get_ident()):
+            self.next_progress_time = now + PROGRESS_INTERVAL_SECONDS
+            self.write_frame(b"G", [])
+            self.sink.flush()
+
+    def track_progress(self, items):
+        get_time = time.monotonic
+        for item in items:
+            if get_time() >= self.next_progress_time:
+                self.report_progress()
+            yield item
 
     def flush_output(self):
         self.write_frame(self.output_type, self.output)
@@ -203,7 +224,7 @@ class Task:
         context, output = self.context, self.output
         append = output.append
         encode_row = self.encode_row
-        for offset, line, row in records:
+        for offset, line, row in self.track_progress(records):
             committed_length = len(output)
             try:
                 if type(row) is str:
@@ -212,6 +233,8 @@ class Task:
                 if type(pairs) is not types.GeneratorType:
                     pairs = to_results(pairs)
                 for pair in pairs:
+                    if time.monotonic() >= self.next_progress_time:
+                        self.report_progress()
                     if not isinstance(pair, tuple) or len(pair) != 2:
                         raise TypeError(f"map must yield (key, value) tuples, not {pair!r:.200}")
                     if encode_row:
@@ -278,7 +301,9 @@ class Task:
             frames = itertools.chain((first_frame,), frames)
             values = map(pickle.loads, itertools.chain.from_iterable(map(get_values, frames)))
             try:
-                for result in to_results(function(key, Values(values))):
+                self.report_progress()
+                for result in to_results(function(key, Values(self.track_progress(values)))):
+                    self.report_progress()
                     if phase == "combine":
                         self.output += encoded_key, pickle_value(result) + key_suffix
                     else:

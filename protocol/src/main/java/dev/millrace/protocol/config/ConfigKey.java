@@ -33,6 +33,35 @@ public record ConfigKey<T>(String name, @Nullable String defaultText, Function<S
             });
   }
 
+  /** Accepts a name or an IP address, and does not look it up. */
+  static ConfigKey<String> ofHost(String name, @Nullable String defaultText) {
+    return new ConfigKey<>(
+        name,
+        defaultText,
+        text -> {
+          if (!text.matches(
+              "[\\w.-]+|\\[?\\p{XDigit}*:\\p{XDigit}*:[\\p{XDigit}:.]*(%[\\w.-]+)?]?")) {
+            throw new IllegalArgumentException(
+                "expected a host name or an IP address without a port, but got '" + text + "'");
+          }
+          return text;
+        });
+  }
+
+  /** Accepts a URI or a local path. */
+  static ConfigKey<String> ofUri(String name) {
+    return new ConfigKey<>(
+        name,
+        null,
+        text -> {
+          if (text.matches("(?i)(hdfs|viewfs|file)(;?//|:[^/]).*")) {
+            throw new IllegalArgumentException(
+                "expected SCHEME://... or a path, but got '" + text + "'");
+          }
+          return UserPaths.expandHome(text);
+        });
+  }
+
   static ConfigKey<Path> ofPath(String name) {
     return new ConfigKey<>(name, null, UserPaths::parsePath);
   }

@@ -26,11 +26,12 @@ public final class ConfigKeys {
   public static final ConfigKey<Path> KEY_DIRECTORY = registerKey(ofPath("key-directory"));
 
   /** The address on which a node listens. */
-  public static final ConfigKey<String> BIND_HOST = registerKey(ofText("bind-host", "127.0.0.1"));
+  public static final ConfigKey<String> BIND_HOST =
+      registerKey(ConfigKey.ofHost("bind-host", "127.0.0.1"));
 
   /** The host at which others reach this node; see {@link NodeConfig#getAdvertisedHost}. */
   public static final ConfigKey<String> ADVERTISED_HOST =
-      registerKey(ofText("advertised-host", null));
+      registerKey(ConfigKey.ofHost("advertised-host", null));
 
   /** Runs each job with its submitter's OS account and storage rights. Equal on all nodes. */
   public static final ConfigKey<Boolean> ISOLATE_USERS =
@@ -49,7 +50,7 @@ public final class ConfigKeys {
 
   /** The {@code file:} or {@code hdfs:} directory that holds the coordinator's log. */
   public static final ConfigKey<String> STATE_URI =
-      registerKey(new ConfigKey<>("coordinator.state-uri", null, UserPaths::expandHome));
+      registerKey(ConfigKey.ofUri("coordinator.state-uri"));
 
   public static final ConfigKey<Integer> CONTROL_PORT =
       registerKey(ofPort("coordinator.control-port", "7401"));

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.stream.Collectors;
 
 /**
  * A validated set of {@link ConfigKeys}. Every method reports errors as {@link ConfigException}.
@@ -52,6 +53,11 @@ public final class NodeConfig {
         if (value instanceof Path
             || (name.equals(ConfigKeys.STATE_URI.name()) && !text.contains(":/"))) {
           text = file.toAbsolutePath().resolveSibling(value.toString()).toString();
+        } else if (name.equals(ConfigKeys.WORKER_EXTRA_DATA_DIRECTORIES.name())) {
+          text =
+              parseValue(ConfigKeys.WORKER_EXTRA_DATA_DIRECTORIES, text).stream()
+                  .map(path -> file.toAbsolutePath().resolveSibling(path).toString())
+                  .collect(Collectors.joining(","));
         }
       } catch (ConfigException e) {
         throw new ConfigException(file + ": " + e.getMessage(), e);

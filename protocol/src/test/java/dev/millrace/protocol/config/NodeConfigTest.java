@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class NodeConfigTest {
   @TempDir Path directory;
@@ -74,5 +76,32 @@ final class NodeConfigTest {
             .isTrue();
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "advertised-host, 127.0.0.1:7402",
+    "bind-host, http://a",
+    "bind-host, [::1]:7402",
+    "coordinator.state-uri, hdfs//namenode:8020/state"
+  })
+  void refusesAMalformedHostOrUri(String name, String value) {
+    assertThatThrownBy(() -> NodeConfig.of(Map.of(name, value)))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContainingAll(name, value);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"::", "::1", "fe80::1%eth0", "0.0.0.0", "node-1.example.com"})
+  void acceptsEachKindOfHost(String host) {
+    assertThat(NodeConfig.of(Map.of("bind-host", host)).get(ConfigKeys.BIND_HOST)).isEqualTo(host);
+  }
+
+  @Test
+  void resolvesExtraDataDirectoriesAgainstTheFile(@TempDir Path parent) throws IOException {
+    Path file =
+        Files.writeString(parent.resolve("settings"), "worker.extra-data-directories=a, /b");
+    assertThat(NodeConfig.load(file).get(ConfigKeys.WORKER_EXTRA_DATA_DIRECTORIES))
+        .containsExactly(parent.resolve("a"), Path.of("/b"));
   }
 }

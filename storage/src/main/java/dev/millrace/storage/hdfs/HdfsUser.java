@@ -67,17 +67,18 @@ public final class HdfsUser {
   }
 
   /** Authenticates with the {@code tokens} of {@link #issueCredentials}, which may be empty. */
-  public static HdfsUser ofTokens(String name, Map<String, String> environment, byte[] tokens) {
+  public static HdfsUser ofTokens(String name, Map<String, String> environment, TaskTokens tokens) {
     return new HdfsUser(
         environment,
         _ -> {
           UserGroupInformation identity = UserGroupInformation.createRemoteUser(name);
-          if (tokens.length > 0) {
-            Credentials credentials = new Credentials();
-            credentials.readTokenStorageStream(
-                new DataInputStream(new ByteArrayInputStream(tokens)));
-            identity.addCredentials(credentials);
-          }
+          tokens.addListener(
+              bytes -> {
+                Credentials credentials = new Credentials();
+                credentials.readTokenStorageStream(
+                    new DataInputStream(new ByteArrayInputStream(bytes)));
+                identity.addCredentials(credentials);
+              });
           return identity;
         });
   }

@@ -13,6 +13,7 @@ import dev.millrace.storage.TransferMeter;
 import dev.millrace.storage.file.FileStorage;
 import dev.millrace.storage.hdfs.HdfsStorage;
 import dev.millrace.storage.hdfs.HdfsUser;
+import dev.millrace.storage.hdfs.TaskTokens;
 import java.io.InputStream;
 import java.util.HashMap;
 import java.util.List;
@@ -47,7 +48,7 @@ public final class RoutingStorage implements Storage {
   }
 
   /** Reaches HDFS as {@code user}, with the tokens of {@link UserStorages#issueCredentials}. */
-  public static Storage createForTask(String user, byte[] tokens) {
+  public static Storage createForTask(String user, TaskTokens tokens) {
     // Hadoop's classes are loaded only for an hdfs: path.
     return new RoutingStorage(
         new FileStorage(), path -> HdfsUser.ofTokens(user, System.getenv(), tokens).connect(path));

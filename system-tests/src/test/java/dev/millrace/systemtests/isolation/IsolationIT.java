@@ -146,6 +146,20 @@ class IsolationIT {
     assertDenied(runJob(bob, "cat", anaHome + "/first", bobHome + "/copy"), bob);
     assertDenied(runJob(bob, "cat", bobHome + "/input", anaHome + "/first/extra"), bob);
     runJob(bob, "cat", bobHome + "/input", bobHome + "/first").requireSuccess();
+    // This map outlives the token with which it starts, and then completes its output file.
+    String slowMapper = "sleep " + SecureHdfs.MAX_TOKEN_LIFETIME_MILLIS / 1000 + "; cat";
+    runAs(
+            bob,
+            "run",
+            "--mapper",
+            slowMapper,
+            "--reducers=0",
+            "--verify=off",
+            "--input",
+            bobHome + "/input",
+            "--output",
+            bobHome + "/slow")
+        .requireSuccess();
     Polling.sleep(Duration.ofNanos(Math.max(0, expiryNanos - System.nanoTime())));
     runJob(ana, "cat", anaHome + "/first", anaHome + "/second").requireSuccess();
 

@@ -34,4 +34,35 @@ class DeletedClusterIT {
       Cli.runCommand("cluster", "stop", "--dir", cluster.directory());
     }
   }
+
+  @Test
+  void drainAndDeletionNoticeDeadNodes(@TempDir Path directory) throws Exception {
+    var cluster = new StartedCluster(directory.resolve("cluster"));
+    try {
+      cluster.startNodes("--workers", 1, "--storage", "hdfs", "--datanodes", 1);
+      var job = new GatedJob(directory, "job");
+      cluster.runCommand(job.createArguments(), "--detach").requireSuccess();
+      job.waitUntilStarted();
+      killNode(cluster, "worker-0");
+      var drain = cluster.runCommand("drain", "worker-0", "--wait");
+      assertThat(drain.exitCode()).isOne();
+      assertThat(drain.stderr()).contains("LOST, not DRAINED");
+      killNode(cluster, "namenode");
+
+      cluster.runClusterCommand("stop", "--delete");
+
+      assertThat(job.getOutputDirectory().getParent()).isEmptyDirectory();
+    } finally {
+      Cli.runCommand("cluster", "stop", "--dir", cluster.directory());
+    }
+  }
+
+  private static void killNode(StartedCluster cluster, String nodeId) throws Exception {
+    String pid = Files.readString(cluster.directory().resolve("nodes", nodeId, "pid"));
+    ProcessHandle process = ProcessHandle.of(Long.parseLong(pid.strip())).orElseThrow();
+    process.destroyForcibly();
+    while (process.info().command().isPresent()) { // A zombie has no command.
+      Thread.sleep(10);
+    }
+  }
 }

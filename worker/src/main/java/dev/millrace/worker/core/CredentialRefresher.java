@@ -40,6 +40,11 @@ final class CredentialRefresher {
   /** After a failure, attempts continue with earlier tokens, which may still be valid. */
   void acceptReply(LocalJob job, JobCredentials reply) {
     if (!reply.hasFailure()) {
+      if (job.storageTokens != null && !job.storageTokens.equals(reply.getStorageTokens())) {
+        attempts
+            .getSlots()
+            .forEach(slot -> slot.forwardStorageTokens(job, reply.getStorageTokens()));
+      }
       job.storageTokens = reply.getStorageTokens();
       delayNextRequest(job, reply.getRefreshMillis());
       attempts.getSlots().forEach(Slot::runAttemptIfReady);

@@ -214,6 +214,13 @@ final class Slot implements ExecutorStarter.Listener {
     }
   }
 
+  /** Lets a running attempt of {@code job} outlast the tokens with which it started. */
+  void forwardStorageTokens(LocalJob job, ByteString tokens) {
+    if (group != null && group.isSent && group.job.equals(job)) {
+      executor.process.send(ExecutorCommand.newBuilder().setStorageTokens(tokens));
+    }
+  }
+
   void resetLocations() {
     executor.resetLocations();
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.TaskAccount;
 import dev.millrace.storage.Storage;
+import dev.millrace.storage.hdfs.TaskTokens;
 import dev.millrace.storage.identity.OsAccount;
 import dev.millrace.storage.identity.ProcessPrivileges;
 import dev.millrace.storage.routing.RoutingStorage;
@@ -19,11 +20,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExecutorIdentity {
   private final boolean isolatesUsers;
+  private final TaskTokens storageTokens = new TaskTokens();
   private volatile @Nullable String user;
 
   // Used by the task thread.
   private @Nullable Storage storage;
-  private ByteString storageTokens = ByteString.empty();
 
   ExecutorIdentity(boolean isolatesUsers) throws IOException {
     this.isolatesUsers = isolatesUsers;
@@ -54,18 +55,16 @@ final class ExecutorIdentity {
     }
   }
 
-  /** Returns storage for an attempt. Its clients are kept until the tokens change. */
-  Storage getStorage(ByteString tokens) {
-    if (storage == null || !tokens.equals(storageTokens)) {
-      if (storage != null) {
-        storage.close();
-      }
+  /** The running attempt uses {@code tokens} for its next connections. */
+  void setStorageTokens(ByteString tokens) throws IOException {
+    storageTokens.replaceTokens(tokens.toByteArray());
+  }
+
+  Storage getStorage() {
+    if (storage == null) {
       String name = user;
       storage =
-          name == null
-              ? new RoutingStorage()
-              : RoutingStorage.createForTask(name, tokens.toByteArray());
-      storageTokens = tokens;
+          name == null ? new RoutingStorage() : RoutingStorage.createForTask(name, storageTokens);
     }
     return storage;
   }

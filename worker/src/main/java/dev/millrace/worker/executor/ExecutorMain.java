@@ -76,8 +76,10 @@ public final class ExecutorMain {
         case RELEASE_MEMORY -> taskThread.submitMemoryRelease();
         case RUN_ATTEMPT -> {
           RunAttempt run = command.getRunAttempt();
+          identity.setStorageTokens(run.getStorageTokens());
           taskThread.submitAttempt(getJob.apply(run.getStart().getAttempt().getJob()), run);
         }
+        case STORAGE_TOKENS -> identity.setStorageTokens(command.getStorageTokens());
         case CANCEL_ATTEMPT -> taskThread.cancelAttempt(command.getCancelAttempt());
         case CHANGE_REPLICA_HOSTS -> taskThread.changeReplicaHosts(command.getChangeReplicaHosts());
         case LOCATION_DELTA ->

@@ -292,7 +292,7 @@ final class TaskThread {
     JobProgram program = programs.getProgram(group.job);
     long startupNanos = System.nanoTime() - startNanos;
     RunningAttempt member = group.getCurrent();
-    Storage storage = identity.getStorage(group.command.getStorageTokens());
+    Storage storage = identity.getStorage();
     group.applyHostPreferences(storage);
     storage.setTransferMeter(member.transferMeter);
     var resources =
@@ -320,6 +320,9 @@ final class TaskThread {
     outcome.setFailure(TaskMessages.toFailure(failure));
     if (!(failure instanceof TaskFailure)) {
       outcome.setReplacementReason("it failed with " + failure.getClass().getName());
+    } else if (failure.getCause() instanceof LinkageError
+        || failure.getCause() instanceof ClassNotFoundException) {
+      outcome.setReplacementReason("a class failed to load, and the JVM would not try it again");
     }
   }
 

@@ -36,6 +36,9 @@ final class PeerComparator {
   /** A resource whose users also wait for something else needs this much more evidence. */
   private static final double CONTENTION_FACTOR = 4;
 
+  /** Contention does not explain a sender below this speed. */
+  private static final double MIN_CONTENDED_SPEED = 0.002;
+
   /** Verdicts that soon end are noise. Each such part of the peers adds to the evidence needed. */
   private static final double NOISY_RECOVERED_FRACTION = 0.05;
 
@@ -131,7 +134,10 @@ final class PeerComparator {
     double deficitMillis = busyMillis * (1 - (hasBacklog ? speed : speed / resource.slowSpeed));
     boolean isContended =
         2 * (usage.getWaitMillis() - contentionMillis.getOrDefault(gauge, 0.0)) < busyMillis;
-    boolean waitsForDisk = resource.isLink() ? isContended : resource != Resource.CPU;
+    boolean waitsForDisk =
+        resource.isLink()
+            ? isContended && !(resource == Resource.OUTBOUND_LINK && speed < MIN_CONTENDED_SPEED)
+            : resource != Resource.CPU;
     if (deficitMillis <= 0) {
       gauge.repayDeficit(-deficitMillis);
     } else if (usage.getBottleneckMillis() > 0

@@ -106,15 +106,19 @@ public final class ExtraWorkGate {
    * @param cause is polled until the attempt ends, and withdraws the backup by returning false
    */
   public void requestBackup(Attempt attempt, BooleanSupplier cause) {
-    if (tryAdmit(attempt.getTask(), attempt.getWorker())) {
+    if (tryAdmit(attempt.getTask(), attempt.getWorker(), /* ignoresLoad= */ false)) {
       backupCauses.put(attempt, cause);
       graph.requestBackup(attempt.getTask());
     }
   }
 
-  /** Like {@link #requestBackup}, for a finished map whose output is on {@code source}. */
-  public void requestRerun(Task map, Worker source, BooleanSupplier cause) {
-    if (tryAdmit(map, source)) {
+  /**
+   * Like {@link #requestBackup}, for a finished map whose output is on {@code source}.
+   *
+   * @param ignoresLoad admits it even without idle capacity
+   */
+  public void requestRerun(Task map, Worker source, boolean ignoresLoad, BooleanSupplier cause) {
+    if (tryAdmit(map, source, ignoresLoad)) {
       rerunCauses.put(map, cause);
       map.avoidWorker(source);
       graph.setOutputState(map, Task.OutputState.REPLACING);
@@ -171,7 +175,7 @@ public final class ExtraWorkGate {
     }
   }
 
-  private boolean tryAdmit(Task task, Worker replaced) {
+  private boolean tryAdmit(Task task, Worker replaced, boolean ignoresLoad) {
     Stage stage = task.getStage();
     Map<Task, Long> admissionMillis = getRecord(task).admissionMillis;
     Long previousMillis = admissionMillis.get(task);
@@ -190,11 +194,12 @@ public final class ExtraWorkGate {
             && replaced.isSuspect()
             && (!replaced.isSilent()
                 || clock.getActiveMillis() - replaced.getLastHeardMillis() >= MAX_PAUSE_MILLIS);
-    if (isSaturated(load, replaced, isCertain)) {
+    if (!ignoresLoad && isSaturated(load, replaced, isCertain)) {
       return refuseWork(task, RefusalReason.IO_SATURATED);
     }
     int neededSlotCount = load.heldSlotCount + (stage.isMap() ? stage.getPending().size() : 0);
-    if (neededSlotCount >= cluster.getHealthySlotCount()
+    if (!ignoresLoad
+        && neededSlotCount >= cluster.getHealthySlotCount()
         && (load.hasOtherRunnableJob(task.getJob())
             || !mayPrecedeReducers(stage, replaced, isCertain))) {
       return refuseWork(task, RefusalReason.SLOTS_BUSY);

@@ -177,24 +177,23 @@ public final class Task {
             .toList();
   }
 
-  /** Unlike {@link #avoidWorker}, this has no timeout; see {@link TriedWorkers}. */
-  public void requireOtherWorker(Worker worker) {
+  /** The first call makes {@link #requiresOtherWorker} true. */
+  public TriedWorkers getTriedWorkers() {
     if (triedWorkers == null) {
       triedWorkers = new TriedWorkers(getJob());
     }
-    triedWorkers.addWorker(worker);
+    return triedWorkers;
   }
 
   public boolean requiresOtherWorker() {
     return triedWorkers != null;
   }
 
-  /** Undoes all calls of {@link #requireOtherWorker}. */
   public void clearTriedWorkers() {
     triedWorkers = null;
   }
 
-  /** Returns false if {@link #requireOtherWorker} makes it wait for another worker. */
+  /** Returns false if its {@link TriedWorkers} make it wait for another worker. */
   public boolean acceptsWorker(Worker worker, Cluster cluster) {
     return triedWorkers == null || triedWorkers.acceptsWorker(worker, cluster);
   }

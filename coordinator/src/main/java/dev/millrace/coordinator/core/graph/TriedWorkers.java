@@ -2,47 +2,110 @@ package dev.millrace.coordinator.core.graph;
 
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Worker;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
  * The workers on which a task had an outcome that their machine may have caused. Its next attempt
- * waits for another host, or failing that another worker, for as long as the job has one.
+ * waits for one of the job's workers against which there is the least evidence.
  */
-final class TriedWorkers {
-  /** How much a worker has in common with the tried ones, in ascending order. */
-  private enum Overlap {
+public final class TriedWorkers {
+  /** A worker that fails the task this often, for any reason, is no longer worth waiting for. */
+  private static final int MAX_FAILURE_COUNT = 3;
+
+  /** A worker with less may have failed for a lack of space. */
+  private static final long MIN_FREE_DISK_BYTES = 1L << 30;
+
+  /** In ascending order. */
+  private enum Evidence {
     NONE,
-    HOST,
-    WORKER
+    SAME_HOST,
+    SKIPPED_RECORDS,
+    FAILED
   }
 
   private final Job job;
-  private final Set<String> workerIds = new HashSet<>();
   private final Set<String> hostNames = new HashSet<>();
+  private final Set<String> skippingWorkerIds = new HashSet<>();
+  private final Set<String> failedWorkerIds = new HashSet<>();
+  private final Map<String, Integer> failureCounts = new HashMap<>();
+  private boolean hasRetriedFailures;
+  private boolean suspectsMachine;
+  private boolean hasStoppedWaiting;
 
   TriedWorkers(Job job) {
     this.job = job;
   }
 
-  void addWorker(Worker worker) {
-    workerIds.add(worker.getId());
+  public void addSkippingWorker(Worker worker) {
+    skippingWorkerIds.add(worker.getId());
     hostNames.add(worker.getHost().getName());
   }
 
-  boolean acceptsWorker(Worker worker, Cluster cluster) {
-    Overlap overlap = getOverlap(worker);
-    return overlap == Overlap.NONE
-        || (overlap == Overlap.HOST && cluster.getHostCount() == 1)
-        || cluster.getWorkers().stream()
-            .noneMatch(
-                other -> getOverlap(other).compareTo(overlap) < 0 && job.canUseWorker(other));
+  /** {@code isMachineError} is whether the failure itself points to the worker's machine. */
+  public void addFailedWorker(Worker worker, boolean isMachineError) {
+    failedWorkerIds.add(worker.getId());
+    hostNames.add(worker.getHost().getName());
+    suspectsMachine |= isMachineError;
   }
 
-  private Overlap getOverlap(Worker worker) {
-    if (workerIds.contains(worker.getId())) {
-      return Overlap.WORKER;
+  /** Counts a failure that may well be temporary. */
+  public void countFailure(Worker worker) {
+    failureCounts.merge(worker.getId(), 1, Integer::sum);
+  }
+
+  /**
+   * Returns whether {@code worker} may confirm skipped records. If only the failures of better
+   * workers permit that, those are first tried once more, because an outage may have just ended.
+   */
+  public boolean tryConfirmSkips(Worker worker, Cluster cluster) {
+    if (!hasRetriedFailures && !failureCounts.isEmpty()) {
+      hasRetriedFailures = true;
+      failureCounts.clear();
     }
-    return hostNames.contains(worker.getHost().getName()) ? Overlap.HOST : Overlap.NONE;
+    return acceptsWorker(worker, cluster);
+  }
+
+  /**
+   * Returns whether {@code worker} is on a host, or else is a worker, that the task has not tried.
+   */
+  public boolean isUntried(Worker worker, Cluster cluster) {
+    Evidence evidence = getEvidence(worker);
+    return evidence == Evidence.NONE
+        || (evidence == Evidence.SAME_HOST && cluster.getHostCount() == 1);
+  }
+
+  /** Accepts each worker from now on that shows no sign of a fault. */
+  public void stopWaiting() {
+    hasStoppedWaiting = true;
+  }
+
+  public boolean hasStoppedWaiting() {
+    return hasStoppedWaiting;
+  }
+
+  boolean acceptsWorker(Worker worker, Cluster cluster) {
+    Evidence evidence = getEvidence(worker);
+    return isUntried(worker, cluster)
+        || (hasStoppedWaiting
+            && !suspectsMachine
+            && worker.getFault() == null
+            && worker.getFreeDiskBytes() >= MIN_FREE_DISK_BYTES)
+        || cluster.getWorkers().stream()
+            .noneMatch(
+                other -> getEvidence(other).compareTo(evidence) < 0 && job.canUseWorker(other));
+  }
+
+  private Evidence getEvidence(Worker worker) {
+    if (failedWorkerIds.contains(worker.getId())
+        || failureCounts.getOrDefault(worker.getId(), 0) >= MAX_FAILURE_COUNT) {
+      return Evidence.FAILED;
+    }
+    if (skippingWorkerIds.contains(worker.getId())) {
+      return Evidence.SKIPPED_RECORDS;
+    }
+    return hostNames.contains(worker.getHost().getName()) ? Evidence.SAME_HOST : Evidence.NONE;
   }
 }

@@ -15,7 +15,6 @@ final class RequestValidator {
   private static final int MAX_FILE_NAME_BYTES = 255;
   private static final int MAX_ATTEMPTS = 100;
   private static final int DEFAULT_MAX_ATTEMPTS = 4;
-  private static final long DEFAULT_NO_PROGRESS_TIMEOUT_MILLIS = 600_000;
 
   private RequestValidator() {}
 
@@ -47,7 +46,7 @@ final class RequestValidator {
       normalized.setMaxAttempts(DEFAULT_MAX_ATTEMPTS);
     }
     if (request.getNoProgressTimeoutMillis() == 0) {
-      normalized.setNoProgressTimeoutMillis(DEFAULT_NO_PROGRESS_TIMEOUT_MILLIS);
+      normalized.setNoProgressTimeoutMillis(CoreConfig.DEFAULT_NO_PROGRESS_TIMEOUT_MILLIS);
     }
     return normalized.build();
   }

@@ -4,10 +4,13 @@ import dev.millrace.coordinator.core.cluster.Attachable;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Stopwatch;
 import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Assignment;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
+import dev.millrace.coordinator.core.graph.TriedWorkers;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.AttemptState;
@@ -47,6 +50,9 @@ public final class RetryPolicy {
   private static final long UNSHARED_TIMEOUT_MILLIS = 3_000;
   private static final long UNSHARED_AFTER_PROGRESS_TIMEOUT_MILLIS = 120_000;
 
+  /** How long a task waits for other workers whose slots all belong to higher priorities. */
+  private static final long OTHER_WORKER_TIMEOUT_MILLIS = 20_000;
+
   /** How long a job waits for a worker with enough memory. */
   private static final long OVERSIZED_TIMEOUT_MILLIS = 10_000;
 
@@ -69,6 +75,9 @@ public final class RetryPolicy {
 
     /** Runs while no worker has been seen to hold the job's task memory. */
     private final Stopwatch oversizedWait = new Stopwatch(clock);
+
+    /** Runs while the job's next task requires another worker. */
+    private final Stopwatch otherWorkerWait = new Stopwatch(clock);
   }
 
   private final Outbox outbox;
@@ -111,8 +120,8 @@ public final class RetryPolicy {
     }
     graph.endAttempt(attempt, AttemptState.FAILED, failure.getCause() + ": " + message);
     attempt.getJobWorker().recordFailure(clock.getActiveMillis());
-    if (attempt.getTask().requiresOtherWorker()) { // It must not wait for a worker that fails it.
-      attempt.getTask().requireOtherWorker(attempt.getWorker());
+    if (attempt.getTask().requiresOtherWorker()) {
+      attempt.getTask().getTriedWorkers().countFailure(attempt.getWorker());
     }
 
     switch (failure.getCause()) {
@@ -127,7 +136,14 @@ public final class RetryPolicy {
           spendAttempt(attempt, message);
       case EXECUTOR_KILLED, ARTIFACT_MODIFIED -> countAmbiguousFailure(attempt, message);
       case RESOURCE_ERROR -> {
-        attempt.getTask().requireOtherWorker(attempt.getWorker());
+        // One such error must not leave the confirmation to the worker that produced the result.
+        if (attempt.getTask().getUnconfirmedResult() == null
+            || !attempt.getTask().requiresOtherWorker()) {
+          attempt
+              .getTask()
+              .getTriedWorkers()
+              .addFailedWorker(attempt.getWorker(), /* isMachineError= */ true);
+        }
         countAmbiguousFailure(attempt, message);
       }
       case STORAGE_REFUSED -> onStorageRefusal(attempt, message);
@@ -178,6 +194,34 @@ public final class RetryPolicy {
     }
   }
 
+  /** Keeps a task from waiting for workers that higher priorities may hold for hours. */
+  public void checkOtherWorkerWait(Job job) {
+    Stage stage = job.findRunnableStage();
+    Task next = stage == null ? null : stage.getPending().getAll().findFirst();
+    Stopwatch wait = job.getAttachment(failuresKey).otherWorkerWait;
+    wait.setRunning(next != null && next.requiresOtherWorker());
+    if (next == null || wait.getElapsedMillis() <= OTHER_WORKER_TIMEOUT_MILLIS) {
+      return;
+    }
+    TriedWorkers tried = next.getTriedWorkers();
+    if (!tried.hasStoppedWaiting()
+        && cluster.getWorkers().stream()
+            .filter(worker -> job.canUseWorker(worker) && tried.isUntried(worker, cluster))
+            .allMatch(worker -> isHeldByHigherPriorities(worker, job))) {
+      tried.stopWaiting();
+    }
+  }
+
+  private boolean isHeldByHigherPriorities(Worker worker, Job job) {
+    int heldCount =
+        graph.listAssignments(worker).stream()
+            .filter(
+                other -> other.getJob().getLedger().getPriority() > job.getLedger().getPriority())
+            .mapToInt(Assignment::getSlotCount)
+            .sum();
+    return heldCount + job.countSlots(worker) > worker.getSlotCount();
+  }
+
   /** Fails a job that was admitted before any worker had registered, if none can hold a task. */
   public void checkTaskMemory(Job job) {
     Stopwatch wait = job.getAttachment(failuresKey).oversizedWait;
@@ -208,7 +252,8 @@ public final class RetryPolicy {
     List<Worker> spendingWorkers = getTaskFailures(attempt).spendingWorkers;
     spendingWorkers.add(attempt.getWorker());
     if (spentCount + 1 == attempt.getJob().getLedger().getRequest().getMaxAttempts()) {
-      spendingWorkers.forEach(task::requireOtherWorker);
+      spendingWorkers.forEach(
+          worker -> task.getTriedWorkers().addFailedWorker(worker, /* isMachineError= */ false));
     }
     outbox.appendRecord(
         LogRecord.newBuilder()
@@ -241,7 +286,7 @@ public final class RetryPolicy {
     Set<String> refusedWorkerIds = attempt.getJob().getAttachment(failuresKey).refusedWorkerIds;
     refusedWorkers.add(worker);
     refusedWorkerIds.add(worker.getId());
-    attempt.getTask().requireOtherWorker(worker);
+    attempt.getTask().getTriedWorkers().addFailedWorker(worker, /* isMachineError= */ true);
     boolean hasTriedAllWorkers = attempt.getTask().acceptsWorker(worker, cluster);
     if (hasTriedAllWorkers
         || (refusedWorkers.size() >= MIN_REFUSING_WORKERS

@@ -22,6 +22,17 @@ import java.util.Set;
  * A worker that is merely backlogged is relieved by its copies alone.
  */
 public final class SlowSourcePolicy {
+  // Reruns do not wait for idle capacity if fetching would take this many times as long, and at
+  // least this long. The reducers that wait for the source would otherwise count as the load.
+  private static final int LARGE_GAIN_FACTOR = 10;
+  private static final long MIN_LARGE_GAIN_MILLIS = 60_000;
+
+  private enum Gain {
+    NONE,
+    SMALL,
+    LARGE
+  }
+
   private final Cluster cluster;
   private final LivenessMonitor liveness;
   private final FetchFailurePolicy fetchFailures;
@@ -101,12 +112,16 @@ public final class SlowSourcePolicy {
             .filter(map -> map.getOutputState() == Task.OutputState.AVAILABLE && !map.isColocated())
             .filter(map -> isDown || !map.getJob().getInput().hasOnlySlowReplicas(map))
             .toList();
-    if (isDown || areRerunsFaster(holder, maps.size())) {
-      maps.forEach(map -> gate.requestRerun(map, worker, () -> worker.getServingSpeed() < 1));
+    Gain gain = isDown ? Gain.SMALL : estimateGain(holder, maps.size());
+    if (gain != Gain.NONE) {
+      maps.forEach(
+          map ->
+              gate.requestRerun(
+                  map, worker, gain == Gain.LARGE, () -> worker.getServingSpeed() < 1));
     }
   }
 
-  private boolean areRerunsFaster(OutputHolder holder, int rerunCount) {
+  private Gain estimateGain(OutputHolder holder, int rerunCount) {
     Worker worker = holder.getWorker();
     Resource bottleneck =
         worker.isSlow(Resource.DISK) && worker.isServingFromDisk()
@@ -118,7 +133,7 @@ public final class SlowSourcePolicy {
         reduces.getWinners().getWinnerCount() > 0
             && holder.getJob().getFetchingReducers().stream().allMatch(Attempt::isSpeculative);
     if (!worker.isSlow(bottleneck) || servesOnlyBackups) {
-      return false;
+      return Gain.NONE;
     }
     double finishedFraction =
         (double) reduces.getWinners().getWinnerCount() / reduces.getTaskCount();
@@ -127,7 +142,10 @@ public final class SlowSourcePolicy {
     double rerunMillis =
         (double) holder.getJob().getMaps().getDurations().getTypicalMillis()
             * Math.ceilDiv(rerunCount, cluster.getHealthySlotCount());
-    return ExtraWorkGate.isFaster(
-        rerunMillis + waitMillis * worker.getSpeed(bottleneck), waitMillis);
+    double alternativeMillis = rerunMillis + waitMillis * worker.getSpeed(bottleneck);
+    if (waitMillis > Math.max(MIN_LARGE_GAIN_MILLIS, LARGE_GAIN_FACTOR * alternativeMillis)) {
+      return Gain.LARGE;
+    }
+    return ExtraWorkGate.isFaster(alternativeMillis, waitMillis) ? Gain.SMALL : Gain.NONE;
   }
 }

@@ -109,12 +109,12 @@ public final class WinnerSelector {
     boolean isConfirmed = isConfirmation(attempt);
     boolean hasSkippedRecords = result.getMap().getSkippedDigest() != 0;
     if (hasSkippedRecords) {
-      if (isConfirmed && !task.acceptsWorker(attempt.getWorker(), cluster)) {
+      if (isConfirmed && !task.getTriedWorkers().tryConfirmSkips(attempt.getWorker(), cluster)) {
         graph.cancelAttempt(
             attempt, AttemptState.CANCELLED, "Another worker has to confirm its skipped records");
         return;
       }
-      task.requireOtherWorker(attempt.getWorker());
+      task.getTriedWorkers().addSkippingWorker(attempt.getWorker());
     }
     if ((task.needsConfirmation() || hasSkippedRecords) && !isConfirmed) {
       graph.awaitConfirmation(attempt, result);

@@ -295,6 +295,7 @@ public final class Scheduler {
     for (Job job : graph.listJobs()) {
       job.runIsolated(() -> retries.checkPathsShared(job));
       job.runIsolated(() -> retries.checkTaskMemory(job));
+      job.runIsolated(() -> retries.checkOtherWorkerWait(job));
       job.runIsolated(() -> diskSpace.checkSuspension(job));
       job.runIsolated(() -> queue.checkDeadline(job, ends));
       job.runIsolated(() -> times.logTimesIfDue(job));

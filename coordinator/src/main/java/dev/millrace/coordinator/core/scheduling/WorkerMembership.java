@@ -116,6 +116,25 @@ final class WorkerMembership {
 
   @Nullable WorkerView findWorker(String workerId) {
     Worker worker = cluster.findWorker(workerId);
+    if (worker == null && state.isDraining(workerId)) { // Only the log knows it.
+      lostWorkers.putIfAbsent(
+          workerId,
+          new WorkerView(
+              workerId,
+              "",
+              0,
+              WorkerView.State.LOST,
+              0,
+              0,
+              0,
+              0,
+              0,
+              0,
+              0,
+              0,
+              1,
+              "it has not registered with this leader"));
+    }
     return worker != null ? describeWorker(worker) : lostWorkers.get(workerId);
   }
 

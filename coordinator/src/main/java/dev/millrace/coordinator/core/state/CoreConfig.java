@@ -23,6 +23,8 @@ public record CoreConfig(
     int maxHistoryJobs,
     long heapBytes,
     String buildId) {
+  public static final long DEFAULT_NO_PROGRESS_TIMEOUT_MILLIS = 600_000;
+
   public static final CoreConfig DEFAULT =
       new CoreConfig(
           200, 10_000, 1_000, 2_000_000, SplitPlanner.MAX_REDUCER_COUNT, 1_000, 4L << 30, "");

@@ -1,0 +1,57 @@
+package dev.millrace.cli.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Test;
+
+/** Each command changes a file of its own task, as a faulty disk would. */
+class ScratchCorruptionTest extends LocalRunFixture {
+  @Test
+  void aChangedPartitionOfACombinedKeyFailsTheTask() throws IOException {
+    writeInput(
+        "a",
+        IntStream.range(0, 2_000)
+            .mapToObj("key%04d\t1\n"::formatted)
+            .collect(Collectors.joining()));
+    String combiner =
+        "rows=$(cat); printf '\\1' | dd of=$(echo ../combiner-keys-*) bs=1 seek=7 conv=notrunc; echo \"$rows\"";
+    assertThat(
+            captureError(
+                1, "--mapper=cat", "--reducer=cat", "--reducers=2", "--combiner", combiner))
+        .contains("does not match its checksum");
+  }
+
+  @Test
+  void aChangedFileOfAnArchiveFailsTheTask() throws IOException {
+    writeInput("a", "a\n");
+    Path archive = directory.resolve("rates.zip");
+    try (var zip = new ZipOutputStream(Files.newOutputStream(archive))) {
+      zip.putNextEntry(new ZipEntry("rate"));
+      zip.write('3');
+    }
+    String mapper = "f=rates.zip/rate; touch -r $f time; printf 7 >$f; touch -r time $f; cat - $f";
+    assertThat(captureError(1, "--mapper", mapper, "--archive", archive))
+        .contains("rates.zip/rate", "modified");
+  }
+
+  @Test
+  void aChangedScriptOfThePythonRuntimeFailsTheTask() throws IOException {
+    writeInput("a", "a\n");
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            def map(line):
+                with open("../python-runtime/millrace_codec.py", "r+") as file:
+                    file.write("x")
+            """);
+    assertThat(captureError(1, job, "--reducers=0")).contains("millrace_codec.py", "modified");
+  }
+}

@@ -1,0 +1,16 @@
+# A flipped bit in a scratch file committed wrong rows
+
+Found by a model testing the cluster.
+
+**Symptom.** One changed bit in a file of an unpacked `--archive` gave 1600 for 1200. One in a combiner's key file put a key into two parts.
+
+**Cause.** Archives were compared by length and modification time, and the key file had no checksum.
+
+**Fix.** The key file and the sorted runs of `--sequential` have a checksum for each record. After each command, the executor compares the unpacked files, the converted scripts and Python's runtime with the checksums of what it wrote.
+A change that is undone before that comparison is not noticed.
+
+**Rejected.** Access times would show which files a task has read, but not on a `noatime` mount.
+
+**Test.** `ScratchCorruptionTest`.
+
+**Cost.** Each command of a job with `--archive` reads the unpacked files once, mostly from the page cache. Not timed.
