@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.Charset;
@@ -213,6 +214,26 @@ class TextFormatsTest extends LocalRunFixture {
     assertThat(Files.readAllLines(directory.resolve(name).resolve("skipped-00000")))
         .map(line -> line.replaceFirst("([^\t]*\t){1,3}", ""))
         .containsExactly("\"two", "lines\"\tn/a");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "json-sparse-member-reads-other-member", message = "similar name")
+  void similarJsonNamesInTheCellsOfDifferentSplitsAreRefused() throws IOException {
+    writeInput("a.tsv", "n\tuser\n1\t{\"_id\":1}\n2\t{\"_id\":1,\"id\":2}\n");
+    Path job =
+        writeFile(
+            "Users.java",
+            """
+            import dev.millrace.api.*;
+            public class Users implements Mapper<Users.Row, Long, Void> {
+              record User(java.util.Optional<Long> id) {}
+              record Row(User user) {}
+              public void map(Row row, Emitter<Long, Void> output) {
+                output.emit(row.user().id().orElse(0L), null);
+              }
+            }
+            """);
+    assertThat(runJob(job, "--split-size=16").stderr()).contains("similar name");
   }
 
   @Test

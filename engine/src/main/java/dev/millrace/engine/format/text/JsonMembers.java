@@ -1,10 +1,12 @@
 package dev.millrace.engine.format.text;
 
+import dev.millrace.api.Text;
 import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.JsonObject;
 import dev.millrace.engine.input.StorageFailures;
+import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.table.ColumnNames;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -31,6 +33,10 @@ final class JsonMembers {
 
   private long objectCount;
 
+  // For each column in cells, the members that match it inexactly, and those beside the exact name.
+  private final long[] inexactCounts;
+  private final long[] shadowedCounts;
+
   private final Map<String, int[]> indexesByName = new HashMap<>();
 
   /** The latest name at each member position. Objects of one file mostly repeat their order. */
@@ -50,6 +56,8 @@ final class JsonMembers {
     names = columns.stream().map(JsonColumn::getName).toList();
     normalizedNames = names.stream().map(ColumnNames::normalizeName).toList();
     assignmentNumbers = new long[columns.size()];
+    inexactCounts = new long[columns.size()];
+    shadowedCounts = new long[columns.size()];
   }
 
   void assignMembers(byte[] bytes, JsonObject object, boolean isValidUtf8) {
@@ -60,6 +68,11 @@ final class JsonMembers {
             assignmentNumbers[index] == objectCount
                 ? findExactMember(bytes, object, index)
                 : memberIndex;
+        if (jsonFile == null) {
+          Text name = TextAccess.wrapJsonValue(bytes, object.getNameRange(memberIndex));
+          inexactCounts[index] += name.contentEquals(names.get(index)) ? 0 : 1;
+          shadowedCounts[index] += assignmentNumbers[index] == objectCount ? 1 : 0;
+        }
         assignmentNumbers[index] = objectCount;
         columns[index].setValue(bytes, object.getValueRange(valueIndex), isValidUtf8);
       }
@@ -67,6 +80,12 @@ final class JsonMembers {
     for (int index = 0; index < columns.length; index++) {
       if (assignmentNumbers[index] != objectCount) {
         columns[index].setAbsent();
+      } else if (shadowedCounts[index] > 0 && inexactCounts[index] > shadowedCounts[index]) {
+        throw new TaskFailure(
+            TaskFailure.Kind.INVALID_JOB,
+            ("The JSON in a column has objects with both %s and a similar name, and others with only the similar one;"
+                    + " add that exact name to the columns that the job reads")
+                .formatted(names.get(index)));
       }
     }
   }

@@ -12,6 +12,7 @@ import dev.millrace.engine.format.text.TextContractTest.Print;
 import dev.millrace.engine.format.text.TextContractTest.PrintSearches;
 import dev.millrace.engine.program.InputOption;
 import dev.millrace.engine.testing.JobTester;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Optional;
@@ -135,6 +136,21 @@ class AmbiguousLinesTest {
   void strayQuotesInTsvWithoutAHeaderAreData(String content) {
     assertThat(createTester(PrintLines.class, "a.tsv", content).runJob().getRows())
         .isEqualTo(content.replace('\t', '/').lines().toList());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "headerless-tsv-splits-record", message = "to raise a throwable")
+  void quotedTsvFieldWhoseLinesAreWholeRowsNeedsAnOption() {
+    assertThatThrownBy(createTester(PrintLines.class, "a.tsv", "\"a\t1\nb\"\t2\nc\t3\n")::runJob)
+        .hasMessageContaining("--quoting");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "padded-csv-record-split-in-log", message = "to raise a throwable")
+  void laterCsvRecordThatResemblesProseNeedsAnOption() {
+    String content = "view\n".repeat(5000) + "view, \"first\nlast\"\n";
+    assertThatThrownBy(createTester(PrintLines.class, "a.log", content)::runJob)
+        .hasMessageContaining("--input-format");
   }
 
   @Test

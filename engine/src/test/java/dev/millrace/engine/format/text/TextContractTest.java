@@ -451,6 +451,15 @@ class TextContractTest {
         .containsExactly("[[Ids[empty], Ids[[2]]]]");
   }
 
+  @Test
+  void exactNameWinsAcrossTheJsonObjectsOfCells() {
+    String content = "n\tusers\n1\t[{\"_id\":1,\"id\":2}]\n";
+    assertThat(readRows(PrintOwners.class, "a.tsv", content)).containsExactly("[[Ids[[2]]]]");
+    assertThatThrownBy(
+            createTester(PrintOwners.class, "a.tsv", content + "2\t[{\"_id\":1}]")::runJob)
+        .hasMessageContaining("both id and a similar name");
+  }
+
   record Label(@Column("cost") String label, Optional<Long> cost) {}
 
   static class PrintLabels extends Print<Label> {}
