@@ -1,6 +1,7 @@
 package dev.millrace.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -84,11 +85,15 @@ public record OutputListing(
    * each block.
    */
   public boolean hasIntactFile(String path, long length) {
+    return hasClosedFile(path, length)
+        && requireNonNull(files.get(path)).blocks().stream()
+            .noneMatch(block -> block.hosts().isEmpty());
+  }
+
+  /** Like {@link #hasIntactFile}, but the replicas need not be reachable. */
+  public boolean hasClosedFile(String path, long length) {
     LocatedStatus file = files.get(path);
-    return file != null
-        && file.status().length() == length
-        && !file.openForWriting()
-        && file.blocks().stream().noneMatch(block -> block.hosts().isEmpty());
+    return file != null && file.status().length() == length && !file.openForWriting();
   }
 
   /** Returns the digest of all visible files. */

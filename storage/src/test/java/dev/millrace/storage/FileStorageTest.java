@@ -105,6 +105,15 @@ class FileStorageTest extends StorageContract {
     }
   }
 
+  /** ELOOP stands for any error of stat(2), such as a transient EIO. */
+  @Test
+  void reportsWhyItCannotTellWhetherAnExistingPathIsADirectory() throws IOException {
+    Files.createSymbolicLink(directory.resolve("loop"), Path.of("loop"));
+
+    assertThatThrownBy(() -> storage.createDirectory(root.resolve("loop")))
+        .hasMessageContaining("Too many levels");
+  }
+
   @Test
   void refusesADanglingSymbolicLink() throws IOException {
     writeFile("a", "x");

@@ -5,8 +5,10 @@ import dev.millrace.coordinator.core.event.StorageOperation.AssembleOutput;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.protocol.log.FinishedStage;
 import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.protocol.log.PartitionSummary;
 import dev.millrace.protocol.log.PipelinePlan;
 import dev.millrace.protocol.message.OverwriteMode;
+import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.storage.Backfill;
 import dev.millrace.storage.ConcurrentCalls;
 import dev.millrace.storage.OutputCommit;
@@ -16,6 +18,7 @@ import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUnavailableException;
 import dev.millrace.storage.pipeline.StageLayout;
 import java.util.Optional;
 
@@ -80,7 +83,7 @@ final class PipelineStaging {
       boolean hasAllFiles =
           stage.getPartitionsList().stream()
               .flatMap(partition -> partition.getOutputsList().stream())
-              .allMatch(file -> output.hasIntactFile(file.getPath(), file.getLength()));
+              .allMatch(file -> output.hasClosedFile(file.getPath(), file.getLength()));
       if (!hasAllFiles
           || !(stage.getRowDigest().isEmpty()
               || stage
@@ -89,6 +92,19 @@ final class PipelineStaging {
                       output.computeDigest(
                           Backfill.getStagePrefix(name, pipeline.getIsBackfill()))))) {
         throw StageLayout.createDamageError(name);
+      }
+    }
+    for (FinishedStage stage : pipeline.getFinishedStagesList()) {
+      for (PartitionSummary partition : stage.getPartitionsList()) {
+        for (StagedFile file : partition.getOutputsList()) {
+          // The NameNode lists no replica of a dead DataNode, which may return with its disk.
+          if (!output.hasIntactFile(file.getPath(), file.getLength())) {
+            throw new StorageUnavailableException(
+                "No live DataNode has an intact replica of a block of the finished file "
+                    + file.getPath(),
+                null);
+          }
+        }
       }
     }
   }

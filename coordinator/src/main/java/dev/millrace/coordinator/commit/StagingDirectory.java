@@ -127,6 +127,20 @@ final class StagingDirectory {
         index -> storage.deleteRecursively(files.get(index).path()));
   }
 
+  /** Returns the names in the attempt directory, and deletes {@code obsoleteNames} from it. */
+  List<String> sweepAttemptFiles(List<String> obsoleteNames) throws StorageException {
+    List<String> names =
+        storage.listDirectory(attemptDirectory).stream()
+            .map(file -> file.path().getName())
+            .sorted()
+            .toList();
+    ConcurrentCalls.runForEach(
+        attemptDirectory,
+        obsoleteNames,
+        name -> storage.deleteRecursively(attemptDirectory.resolve(name)));
+    return names;
+  }
+
   private StorageException createDeletedError() {
     return new StorageException("The job's staging directory was deleted: " + root);
   }

@@ -3,15 +3,21 @@ package dev.millrace.coordinator.commit;
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.storage.ConcurrentCalls;
 import dev.millrace.storage.ListingScope;
 import dev.millrace.storage.OutputPathChecker;
 import dev.millrace.storage.OutputPermissions;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StorageOverflowException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Performs the storage operations that the state machine requests. Thread-safe if {@code random}
@@ -70,8 +76,19 @@ public final class StorageOperationRunner {
           new StagingDirectory(storage, delete.plan()).deleteAttemptFiles();
           yield new StorageResult.Done();
         }
+        case StorageOperation.SweepAttemptFiles sweep ->
+            new StorageResult.AttemptFiles(
+                new StagingDirectory(storage, sweep.plan())
+                    .sweepAttemptFiles(sweep.obsoleteNames()));
         case StorageOperation.CreateStaging create -> createStaging(storage, create, isolatesUsers);
-        case StorageOperation.AssembleOutput assemble -> assembleOutput(storage, assemble);
+        case StorageOperation.AssembleOutput assemble -> {
+          try {
+            yield assembleOutput(storage, assemble);
+          } catch (StorageOverflowException e) {
+            yield new StorageResult.Overflowed(
+                String.valueOf(e.getMessage()), e.getDirectoryBytes());
+          }
+        }
         case StorageOperation.PlanNextStage next -> planner.planNextStage(next);
         case StorageOperation.PublishOutput publish ->
             new OutputPublisher(storage, publish.plan(), publish.round(), publish.outputIdentity())
@@ -125,13 +142,48 @@ public final class StorageOperationRunner {
       Storage storage, StorageOperation.CreateStaging operation, boolean isolatesUsers)
       throws StorageException {
     JobPlan plan = operation.plan();
+    // Before too, because a new ancestor of the staging directory could occupy the other output
+    // path.
+    String ownerId = findOutputOwner(storage, operation);
+    if (ownerId != null) {
+      return new StorageResult.OutputReserved(ownerId);
+    }
     OutputPermissions.createStagingRoot(
         storage, StoragePath.parse(plan.getStagingUri()), operation.umask(), isolatesUsers);
+    ownerId = findOutputOwner(storage, operation);
+    if (ownerId != null) {
+      return new StorageResult.OutputReserved(ownerId);
+    }
     long nonce = random.nextLong();
     return new StorageResult.Assembled(
         plan.hasPipeline()
             ? PipelineStaging.createDirectories(storage, plan, nonce)
             : new StagingDirectory(storage, plan).create(nonce),
         "");
+  }
+
+  private static @Nullable String findOutputOwner(
+      Storage storage, StorageOperation.CreateStaging operation) throws StorageException {
+    NavigableSet<String> ownerIds = new ConcurrentSkipListSet<>();
+    ConcurrentCalls.runForEach(
+        StoragePath.parse(operation.plan().getStagingUri()),
+        List.copyOf(operation.jobIdsByAliasUri().entrySet()),
+        alias -> {
+          if (isVisible(storage, StoragePath.parse(alias.getKey()))) {
+            ownerIds.add(alias.getValue());
+          }
+        });
+    return ownerIds.pollFirst();
+  }
+
+  private static boolean isVisible(Storage storage, StoragePath path)
+      throws StorageUnavailableException {
+    try {
+      return storage.exists(path);
+    } catch (StorageUnavailableException e) {
+      throw e;
+    } catch (StorageException _) {
+      return false; // It is below a directory that only another user can enter.
+    }
   }
 }

@@ -64,7 +64,7 @@ final class EventRouter {
         new JobAdmission(
             config, state, outbox, clock, random, storage, scheduler, registry, queries);
     requests = new RequestHandler(state, outbox, clock, scheduler, registry, queries, admission);
-    resources = new ResourceMonitor(config, clock, registry);
+    resources = new ResourceMonitor(config, clock, registry, scheduler);
     registry.recoverJobs(blamedJobs);
   }
 

@@ -73,7 +73,10 @@ final class TaskMessages {
       AttemptFailure converted =
           createFailure(FailureCause.valueOf(expected.getKind().name()), expected.getMessage());
       return expected.getCause() instanceof StorageOverflowException overflow
-          ? converted.toBuilder().setOverflowingStagedBytes(overflow.getDirectoryBytes()).build()
+          ? converted.toBuilder() // Empty files can exhaust a limit on names.
+              .setOverflowingStagedBytes(Math.max(1, overflow.getDirectoryBytes()))
+              .setReservingPath(overflow.getReservingPath())
+              .build()
           : converted;
     }
     // zstd-jni reports this when it cannot write its native library, as on a full disk.

@@ -9,6 +9,7 @@ import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.storage.StagingLayout;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Storage I/O that the core asks for. Each operation is idempotent, may be repeated by a successor
@@ -58,9 +59,17 @@ public sealed interface StorageOperation {
   /**
    * Creates the staging and attempt directories, once, after their path and before the job is
    * logged, so that no paused leader can recreate them after the job has ended. Ends as Assembled,
-   * for an empty round 0.
+   * for an empty round 0, or as OutputReserved if a key of {@code jobIdsByAliasUri} exists then.
    */
-  record CreateStaging(JobKey job, JobPlan plan, int umask) implements StorageOperation {}
+  record CreateStaging(JobKey job, JobPlan plan, int umask, Map<String, String> jobIdsByAliasUri)
+      implements StorageOperation {}
+
+  /**
+   * Lists the attempt directory, and then deletes {@code obsoleteNames} from it. Ends as
+   * AttemptFiles. It may run beside the job's other operations.
+   */
+  record SweepAttemptFiles(JobKey job, JobPlan plan, List<String> obsoleteNames)
+      implements StorageOperation {}
 
   /**
    * Verifies the winners' files and moves them into the directory of {@code round}. Ends as

@@ -41,6 +41,14 @@ public sealed interface StorageResult {
   /** Something that this job did not publish occupies the output path. */
   record OutputExists() implements StorageResult {}
 
+  /** Under another URI, the output overlaps that of {@code jobId}. */
+  record OutputReserved(String jobId) implements StorageResult {}
+
+  record AttemptFiles(List<String> names) implements StorageResult {}
+
+  /** The job's staged files have left no room for the directories of its output. */
+  record Overflowed(String message, long stagedBytes) implements StorageResult {}
+
   /** The part files of these tasks are missing or damaged. */
   record FilesLost(List<Integer> taskIndexes) implements StorageResult {}
 

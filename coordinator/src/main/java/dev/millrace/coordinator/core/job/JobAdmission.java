@@ -32,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -269,7 +270,7 @@ public final class JobAdmission {
       requireSuccess(candidate.request(), result);
       onSuccess.accept(result);
     } catch (RequestRejectedException e) {
-      if (operation instanceof StorageOperation.CreateStaging(JobKey key, JobPlan plan, _)) {
+      if (operation instanceof StorageOperation.CreateStaging(JobKey key, JobPlan plan, _, _)) {
         registry.staging.sweepStaging(key, candidate.request().getUser(), plan);
       }
       answerCandidate(candidate, id -> queries.sendRejection(e.toCommand(id)));
@@ -278,6 +279,8 @@ public final class JobAdmission {
 
   private static void requireSuccess(JobRequest request, StorageResult result) {
     switch (result) {
+      case StorageResult.OutputReserved(String jobId) ->
+          throw createReservedError(request.getOutputUri(), jobId);
       case StorageResult.OutputExists() ->
           throw new RequestRejectedException(
               RejectionReason.CONFLICT, "Output " + request.getOutputUri() + " already exists");
@@ -303,17 +306,14 @@ public final class JobAdmission {
     checkHeapLimit(candidate.request(), plan);
     String ownerId = findOutputOwner(plan.getOutputUri(), candidate.committedJobIdsByOutput());
     if (ownerId != null) {
-      throw new RequestRejectedException(
-          RejectionReason.CONFLICT,
-          "Output "
-              + plan.getOutputUri()
-              + " is reserved: it equals, contains or is inside the output of job "
-              + ownerId);
+      throw createReservedError(plan.getOutputUri(), ownerId);
     }
+    Map<String, String> jobIdsByAliasUri = listStagingAliases(candidate, plan);
     candidatePlans.put(candidate.request().getJobId(), plan);
     String user = candidate.request().getUser();
     var create =
-        new StorageOperation.CreateStaging(candidate.key(), plan, candidate.request().getUmask());
+        new StorageOperation.CreateStaging(
+            candidate.key(), plan, candidate.request().getUmask(), jobIdsByAliasUri);
     Consumer<StorageResult> onCreated =
         result ->
             admitJob(
@@ -411,5 +411,35 @@ public final class JobAdmission {
       }
     }
     return state.getReservations().findOverlappingJob(outputUri);
+  }
+
+  /**
+   * Returns the IDs of the jobs that {@link #findOutputOwner} considers, by {@link OutputAliases}.
+   */
+  private Map<String, String> listStagingAliases(Candidate candidate, JobPlan plan) {
+    Map<String, String> jobIdsByOutput = new TreeMap<>(candidate.committedJobIdsByOutput());
+    candidatePlans.forEach((jobId, other) -> jobIdsByOutput.put(other.getOutputUri(), jobId));
+
+    Map<String, String> jobIdsByAliasUri = new TreeMap<>();
+    // The staging directory of an active job exists, so the other job's storage need not answer.
+    for (JobLedger job : state.getActiveJobs()) {
+      OutputAliases.listStagingAliases(
+              job.getPlan().getOutputUri(), job.getPlan().getStagingUri(), plan.getOutputUri())
+          .forEach(uri -> jobIdsByAliasUri.put(uri, job.getId()));
+    }
+    jobIdsByOutput.forEach(
+        (otherUri, jobId) ->
+            OutputAliases.listStagingAliases(plan.getOutputUri(), plan.getStagingUri(), otherUri)
+                .forEach(uri -> jobIdsByAliasUri.put(uri, jobId)));
+    return jobIdsByAliasUri;
+  }
+
+  private static RequestRejectedException createReservedError(String outputUri, String ownerId) {
+    return new RequestRejectedException(
+        RejectionReason.CONFLICT,
+        "Output "
+            + outputUri
+            + " is reserved: it equals, contains or is inside the output of job "
+            + ownerId);
   }
 }

@@ -7,6 +7,7 @@ import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +70,8 @@ final class JobRestart {
   private void createStaging(JobKey newKey, JobPlan plan) {
     JobRequest request = driver.ledger.getRequest();
     driver.storage.runQuery(
-        new StorageOperation.CreateStaging(driver.ledger.getKey(), plan, request.getUmask()),
+        new StorageOperation.CreateStaging(
+            driver.ledger.getKey(), plan, request.getUmask(), Map.of()),
         result -> {
           if (result instanceof StorageResult.Assembled(String identity, _) && !driver.hasEnded()) {
             registry.finishRestart(

@@ -1,5 +1,8 @@
 package dev.millrace.coordinator.core.job;
 
+import dev.millrace.coordinator.core.graph.Attempt;
+import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.scheduling.Scheduler;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.protocol.message.AttemptFailure;
@@ -15,21 +18,21 @@ public final class ResourceMonitor {
   private static final long HEAP_CHECK_INTERVAL_MILLIS = 200;
 
   /** Storage must be found full twice, at least this far apart, before a job fails. */
-  private static final long MIN_OVERFLOW_MILLIS = 3_000;
+  static final long MIN_OVERFLOW_MILLIS = 3_000;
 
   /** After this time without a report, a job no longer counts as filling storage. */
   private static final long OVERFLOW_EXPIRY_MILLIS = 3_600_000;
 
-  /** A job's reports of full storage, with the one in which its files were largest. */
-  private record Overflow(long firstMillis, long lastMillis, AttemptFailure largest) {}
-
   private final CoreConfig config;
   private final LogicalClock clock;
   private final JobRegistry registry;
-  private final Map<JobKey, Overflow> overflows = new LinkedHashMap<>();
+  private final Scheduler scheduler;
+  private final Map<JobKey, StorageOverflow> overflows = new LinkedHashMap<>();
   private long nextHeapCheckMillis;
 
-  public ResourceMonitor(CoreConfig config, LogicalClock clock, JobRegistry registry) {
+  public ResourceMonitor(
+      CoreConfig config, LogicalClock clock, JobRegistry registry, Scheduler scheduler) {
+    this.scheduler = scheduler;
     this.config = config;
     this.clock = clock;
     this.registry = registry;
@@ -62,30 +65,77 @@ public final class ResourceMonitor {
         .removeIf(
             entry ->
                 registry.findRunningDriver(entry.getKey()) == null
-                    || nowMillis - entry.getValue().lastMillis() > OVERFLOW_EXPIRY_MILLIS);
+                    || nowMillis - entry.getValue().lastMillis > OVERFLOW_EXPIRY_MILLIS);
     JobDriver driver = registry.findRunningDriver(job);
-    if (driver == null) {
+    Job scheduled = scheduler.findJob(job).orElse(null);
+    if (driver == null || scheduled == null) {
       return;
     }
-    Overflow previous = overflows.getOrDefault(job, new Overflow(nowMillis, nowMillis, failure));
-    AttemptFailure largest =
-        failure.getOverflowingStagedBytes() > previous.largest().getOverflowingStagedBytes()
-            ? failure
-            : previous.largest();
-    overflows.put(job, new Overflow(previous.firstMillis(), nowMillis, largest));
-    if (nowMillis - previous.firstMillis() >= MIN_OVERFLOW_MILLIS
-        && overflows.values().stream()
-            .allMatch(
-                other ->
-                    other.largest().getOverflowingStagedBytes()
-                        <= largest.getOverflowingStagedBytes())) {
-      overflows.clear();
-      driver.failAndFreeSpace(
-          "The job's output does not fit into storage, of which its files took "
-              + largest.getOverflowingStagedBytes()
-              + " bytes: "
-              + largest.getMessage());
+    int winnerCount = driver.ledger.getWinners(driver.ledger.getOutputKind()).getWinnerCount();
+    StorageOverflow previous = overflows.get(job);
+    StorageOverflow overflow =
+        previous == null
+                || (!failure.getReservingPath().isEmpty() && previous.winnerCount != winnerCount)
+            ? new StorageOverflow(nowMillis, winnerCount, failure)
+            : previous;
+    overflows.put(job, overflow);
+    overflow.addReport(
+        nowMillis, failure, () -> listWritingAttempts(job, failure.getReservingPath()));
+    if (overflow.isSweeping) {
+      return;
     }
+    overflow.isSweeping = true;
+    new AttemptFileSweeper(driver.storage, scheduled)
+        .sweepFiles(
+            hasDeleted -> {
+              overflow.isSweeping = false;
+              if (hasDeleted) {
+                overflows.remove(job);
+              } else if (overflow.equals(overflows.get(job))
+                  && driver.equals(registry.findRunningDriver(job))) {
+                failIfLargest(driver, overflow);
+              }
+            });
+  }
+
+  static String describeOverflow(long stagedBytes, String cause) {
+    return "The job's output does not fit into storage, of which its files took "
+        + stagedBytes
+        + " bytes: "
+        + cause;
+  }
+
+  private void failIfLargest(JobDriver driver, StorageOverflow overflow) {
+    long stagedBytes = overflow.largest.getOverflowingStagedBytes();
+    if (overflow.lastMillis - overflow.firstMillis >= MIN_OVERFLOW_MILLIS
+        && !overflow.mayBeDueToReservations()
+        && overflows.values().stream()
+            .allMatch(other -> other.largest.getOverflowingStagedBytes() <= stagedBytes)) {
+      overflows.clear();
+      driver.failAndFreeSpace(describeOverflow(stagedBytes, overflow.largest.getMessage()));
+    }
+  }
+
+  /**
+   * Returns the running output attempts of {@code job}, and of all jobs that write below {@code
+   * hdfsPath}.
+   */
+  private List<Attempt> listWritingAttempts(JobKey job, String hdfsPath) {
+    String prefix = hdfsPath.endsWith("/") ? hdfsPath : hdfsPath + "/";
+    return listRunningDrivers().stream()
+        .map(driver -> driver.ledger)
+        .filter(
+            ledger ->
+                ledger.getKey().equals(job)
+                    || ledger
+                        .getPlan()
+                        .getOutputUri()
+                        .replaceFirst("^hdfs://[^/]*", "")
+                        .startsWith(prefix))
+        .flatMap(ledger -> scheduler.findJob(ledger.getKey()).stream())
+        .map(AttemptFileSweeper::getOutputStage)
+        .flatMap(stage -> stage.getRunning().stream())
+        .toList();
   }
 
   public void onArtifactLost(String sha256) {

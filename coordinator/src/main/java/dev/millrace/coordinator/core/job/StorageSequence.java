@@ -24,6 +24,9 @@ final class StorageSequence {
   private @Nullable Runnable blockedStart;
   private @Nullable String outage;
 
+  /** When the current series of Overflowed results began. */
+  private @Nullable Long firstOverflowMillis;
+
   StorageSequence(String user, StorageDispatcher dispatcher, Outbox outbox, LogicalClock clock) {
     this.user = user;
     this.dispatcher = dispatcher;
@@ -64,7 +67,8 @@ final class StorageSequence {
     dispatcher.startOperation(
         user,
         operation,
-        result -> {
+        rawResult -> {
+          StorageResult result = convertOverflow(rawResult);
           inFlight = false;
           outage = null;
           if (step != currentStep) {
@@ -80,5 +84,19 @@ final class StorageSequence {
             callback.accept(result);
           }
         });
+  }
+
+  /** An overflow is an outage at first, and a failure once it has lasted. */
+  private StorageResult convertOverflow(StorageResult result) {
+    if (!(result instanceof StorageResult.Overflowed(String message, long stagedBytes))) {
+      firstOverflowMillis = null;
+      return result;
+    }
+    if (firstOverflowMillis == null) {
+      firstOverflowMillis = clock.getActiveMillis();
+    }
+    return clock.getActiveMillis() - firstOverflowMillis < ResourceMonitor.MIN_OVERFLOW_MILLIS
+        ? new StorageResult.Unavailable(message)
+        : new StorageResult.Failed(ResourceMonitor.describeOverflow(stagedBytes, message));
   }
 }

@@ -281,7 +281,7 @@ public final class Scheduler {
         graph.getTally().toView());
   }
 
-  private Optional<Job> findJob(JobKey key) {
+  public Optional<Job> findJob(JobKey key) {
     return Optional.ofNullable(graph.findJob(key));
   }
 

@@ -1,0 +1,52 @@
+package dev.millrace.coordinator.core.job;
+
+import dev.millrace.coordinator.core.graph.Attempt;
+import dev.millrace.protocol.message.AttemptFailure;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** A job's reports of full storage, since it last finished a task or freed room. */
+final class StorageOverflow {
+  /** Attempts that need several open files can all fail at once, although each would fit alone. */
+  private static final int MAX_RESERVATION_ROUND_COUNT = 3;
+
+  final long firstMillis;
+  final int winnerCount;
+  long lastMillis;
+
+  /** The report in which the job's files were largest. */
+  AttemptFailure largest;
+
+  boolean isSweeping;
+
+  private List<Attempt> reservingAttempts = List.of();
+  private int roundCount;
+
+  StorageOverflow(long nowMillis, int winnerCount, AttemptFailure failure) {
+    this.winnerCount = winnerCount;
+    firstMillis = nowMillis;
+    largest = failure;
+  }
+
+  /**
+   * HDFS reserves a whole block for each open file, and releases the rest when the file is closed.
+   * A round therefore lasts until all attempts that may have held such room at its start have
+   * ended.
+   */
+  void addReport(
+      long nowMillis, AttemptFailure failure, Supplier<List<Attempt>> listReservingAttempts) {
+    lastMillis = nowMillis;
+    if (failure.getOverflowingStagedBytes() > largest.getOverflowingStagedBytes()) {
+      largest = failure;
+    }
+    if (!failure.getReservingPath().isEmpty()
+        && reservingAttempts.stream().noneMatch(Attempt::isRunning)) {
+      roundCount++;
+      reservingAttempts = listReservingAttempts.get();
+    }
+  }
+
+  boolean mayBeDueToReservations() {
+    return roundCount > 0 && roundCount <= MAX_RESERVATION_ROUND_COUNT;
+  }
+}
