@@ -1,5 +1,6 @@
 package dev.millrace.cli.client;
 
+import dev.millrace.coordinator.http.api.ApiHeaders;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.coordinator.http.api.Json;
@@ -72,7 +73,7 @@ final class HttpTransport {
   }
 
   @SuppressWarnings("ArrayRecordComponent") // The body is parsed once and never compared.
-  record Response(int status, byte[] body) {}
+  record Response(int status, byte[] body, boolean isLogStalled) {}
 
   private final String token;
   private final @Nullable SSLSocketFactory pinnedSocketFactory;
@@ -120,7 +121,7 @@ final class HttpTransport {
       if (body.length < connection.getContentLengthLong()) {
         throw new IOException("the connection closed in the middle of the response");
       }
-      return new Response(status, body);
+      return new Response(status, body, connection.getHeaderField(ApiHeaders.LOG_STALLED) != null);
     }
   }
 

@@ -42,7 +42,7 @@ final class LeaderChannel {
   /** Asks each coordinator once, and each leader that a standby names. */
   Optional<URI> findLeader() {
     try {
-      return Optional.of(probeCoordinators(PROBE_TIMEOUT_MILLIS));
+      return Optional.of(probeCoordinators(PROBE_TIMEOUT_MILLIS, null));
     } catch (IOException e) {
       return Optional.empty();
     }
@@ -64,10 +64,14 @@ final class LeaderChannel {
         if (url == null) {
           // A coordinator on an overloaded machine needs more than the first probe's timeout.
           long elapsedMillis = (System.nanoTime() - startNanos) / 1_000_000;
-          url = probeCoordinators(Math.clamp(elapsedMillis / 4, PROBE_TIMEOUT_MILLIS, 10_000));
+          url = probeCoordinators(Math.clamp(elapsedMillis / 4, PROBE_TIMEOUT_MILLIS, 10_000), null);
           leaderUrl = url;
         }
-        return requireSuccess(transport.sendRequest(url, call, responseTimeoutMillis));
+        Response response = transport.sendRequest(url, call, responseTimeoutMillis);
+        if (response.isLogStalled() && !probeCoordinators(PROBE_TIMEOUT_MILLIS, url).equals(url)) {
+          throw new IOException(url + " has a successor");
+        }
+        return requireSuccess(response);
       } catch (IOException failure) {
         refuseUntrustedCertificate(failure);
         leaderUrl = null;
@@ -105,13 +109,20 @@ final class LeaderChannel {
     }
   }
 
-  private URI probeCoordinators(int timeoutMillis) throws IOException {
+  /**
+   * Returns a leader whose log works, or else one whose log is stalled.
+   *
+   * @param stalledUrl the leader to prefer among those whose logs are stalled
+   */
+  private URI probeCoordinators(int timeoutMillis, @Nullable URI stalledUrl) throws IOException {
     List<URI> candidates = new ArrayList<>(address.urls());
     IOException lastFailure = new IOException("every coordinator is a standby or is stalled");
     for (int index = 0; index < candidates.size(); index++) {
       try {
         Response response = transport.sendRequest(candidates.get(index), PROBE, timeoutMillis);
-        if (response.status() == 200) {
+        if (response.isLogStalled()) {
+          stalledUrl = stalledUrl == null ? candidates.get(index) : stalledUrl;
+        } else if (response.status() == 200) {
           return candidates.get(index);
         }
         String hint = parseError(response).leaderUrl();
@@ -123,7 +134,10 @@ final class LeaderChannel {
         lastFailure = e;
       }
     }
-    throw lastFailure;
+    if (stalledUrl == null) {
+      throw lastFailure;
+    }
+    return stalledUrl;
   }
 
   private static byte[] requireSuccess(Response response) throws IOException {

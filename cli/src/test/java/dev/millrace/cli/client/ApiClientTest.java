@@ -1,5 +1,6 @@
 package dev.millrace.cli.client;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -213,6 +214,32 @@ class ApiClientTest {
       assertThat(new JobRunner(createClient(LONG_TIMEOUT, url), true).waitForJob("day"))
           .isEqualTo(warning.startsWith("Another") ? 0 : 1);
     }
+  }
+
+  @Test
+  void usesLeaderWithStalledLogUntilASuccessorLeads() throws IOException {
+    URI predecessor = startServer(exchange -> {
+      exchange.getResponseHeaders().set("Millrace-Log-Stalled", "true");
+      if (exchange.getRequestURI().getPath().startsWith("/health")) {
+        sendJson(exchange, 503, new ApiError(ErrorCode.NOT_LEADER, "stalled", null));
+      } else {
+        sendJson(exchange, 200, createStatus("request", JobState.RUNNING));
+      }
+    });
+    var hasTakenOver = new AtomicBoolean();
+    URI successor = startServer(exchange -> {
+      if (hasTakenOver.get()) {
+        sendJson(exchange, 200, createStatus("request", JobState.COMMITTED));
+      } else {
+        sendJson(exchange, 503, new ApiError(ErrorCode.NOT_LEADER, "standby", null));
+      }
+    });
+    ApiClient client = createClient(LONG_TIMEOUT, predecessor, successor);
+    assertThat(client.awaitJob("day", 1).summary().state()).isEqualTo(JobState.RUNNING);
+
+    hasTakenOver.set(true);
+
+    assertThat(client.awaitJob("day", 1).summary().state()).isEqualTo(JobState.COMMITTED);
   }
 
   private static Map<String, Object> createStatus(String requestId, JobState state) {

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.http;
 
+import dev.millrace.coordinator.http.api.ApiHeaders;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -137,6 +138,9 @@ final class Router implements HttpHandler {
     headers.set("Content-Type", reply.contentType());
     headers.set("Cache-Control", "no-store");
     headers.set("X-Content-Type-Options", "nosniff");
+    if (service.mayHaveSuccessor()) {
+      headers.set(ApiHeaders.LOG_STALLED, "true");
+    }
     // The web UI asks the other coordinators which of them leads.
     String path = exchange.getRequestURI().getRawPath();
     String origins =

@@ -7,7 +7,7 @@ import java.io.InputStream;
 import java.util.List;
 
 /**
- * The blocking, thread-safe interface of a coordinator. Every method but {@link #getLeadership} can
+ * The blocking, thread-safe interface of a coordinator. Every method but {@link #getLeadership} and {@link #mayHaveSuccessor} can
  * throw {@link NotLeaderException} or {@link RequestRejectedException}.
  */
 public interface CoordinatorService {
@@ -29,4 +29,7 @@ public interface CoordinatorService {
   LogLatency getLogLatency();
 
   Leadership getLeadership();
+
+  /** Returns whether this leader answers requests although its log is stalled. */
+  boolean mayHaveSuccessor();
 }

@@ -63,6 +63,11 @@ final class LocalCoordinatorService implements CoordinatorService {
   }
 
   @Override
+  public boolean mayHaveSuccessor() {
+    return role.mayHaveSuccessor();
+  }
+
+  @Override
   public Leadership getLeadership() {
     return role.getLeadership(coordinatorId);
   }

@@ -82,10 +82,16 @@ final class Role {
     Leader current = leader;
     return new Leadership(
         coordinatorId,
-        current != null && current.isResponsive(),
+        current != null && current.isResponsive() && !(current.mayHaveSuccessor() && isIsolated()),
         leaderUrl,
         List.copyOf(coordinatorUrls),
         takeoverEpochMillis);
+  }
+
+  /** See {@link CoordinatorService#mayHaveSuccessor}. */
+  boolean mayHaveSuccessor() {
+    Leader current = leader;
+    return current != null && current.isResponsive() && current.mayHaveSuccessor();
   }
 
   /** Called for each leader in the log, and for each standby of this process. */

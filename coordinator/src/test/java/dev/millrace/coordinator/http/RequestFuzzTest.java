@@ -102,6 +102,11 @@ class RequestFuzzTest {
     }
 
     @Override
+  public boolean mayHaveSuccessor() {
+    return false;
+  }
+
+  @Override
     public Leadership getLeadership() {
       return new Leadership("fake", true, null, List.of(), null);
     }

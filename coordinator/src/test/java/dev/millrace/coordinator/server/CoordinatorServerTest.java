@@ -378,6 +378,11 @@ class CoordinatorServerTest {
       } while (!worker.receive().getPing().getNeedsSuccessorProbe());
       assertThat(first.getService().call(new Request.ListJobs())).isEmpty();
 
+      assertThat(first.getService().mayHaveSuccessor()).isTrue();
+      // The worker is silent from now on.
+      await().forever().until(() -> !first.getService().getLeadership().leading());
+      assertThat(first.getService().call(new Request.ListJobs())).isEmpty();
+
       awaitLeader(startServer("second", 1_000), "second");
 
       assertThat(awaitLeader(first, "second").getService().getLeadership().leading()).isFalse();
