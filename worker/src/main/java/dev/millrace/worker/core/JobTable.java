@@ -30,6 +30,9 @@ final class JobTable {
   /** The keys, paths and catalog entries of one finished attempt. */
   private static final int ATTEMPT_OVERHEAD_BYTES = 768;
 
+  private static final long MIN_DELETION_DELAY_MILLIS = 1_000;
+  private static final long MAX_DELETION_DELAY_MILLIS = 60_000;
+
   private final Environment environment;
   private final Disks disks;
   private final Shuffle shuffle;
@@ -38,6 +41,12 @@ final class JobTable {
 
   /** Removed jobs whose files remain, and whether a leader has defined each of them again. */
   private final Map<JobKey, Boolean> redefinedByRemovedJob = new HashMap<>();
+
+  /** Removed jobs whose deletion has failed, and is not being repeated at the moment. */
+  private final Map<JobKey, List<DiskAction>> failedDeletions = new LinkedHashMap<>();
+
+  private long deletionDelayMillis = MIN_DELETION_DELAY_MILLIS;
+  private long deletionWaitMillis;
 
   private int leaderEpoch;
 
@@ -67,6 +76,7 @@ final class JobTable {
   }
 
   private LocalJob addJob(DefineJob definition) {
+failedDeletions.remove(definition.getJob()); // The next removal deletes its files.
     return jobs.computeIfAbsent(
         definition.getJob(),
         key -> {
@@ -278,14 +288,34 @@ final class JobTable {
       for (JobPaths paths : job.disks.listAllPaths()) {
         actions.add(new DiskAction.Delete(paths.directory()));
       }
-      disks.submitActions(
-          actions,
-          _ -> {
-            if (Boolean.TRUE.equals(redefinedByRemovedJob.remove(job.getKey()))) {
-              link.reconnect();
-            }
-          });
+      startDeletion(job.getKey(), actions);
     }
+  }
+
+  /** Repeats the failed deletions of jobs' files, with exponential backoff. */
+  void retryDeletions(long elapsedMillis) {
+    if (failedDeletions.isEmpty() && redefinedByRemovedJob.isEmpty()) {
+      deletionDelayMillis = MIN_DELETION_DELAY_MILLIS;
+    }
+    deletionWaitMillis = failedDeletions.isEmpty() ? 0 : deletionWaitMillis + elapsedMillis;
+    if (deletionWaitMillis >= deletionDelayMillis) {
+      deletionWaitMillis = 0;
+      deletionDelayMillis = Math.min(2 * deletionDelayMillis, MAX_DELETION_DELAY_MILLIS);
+      failedDeletions.forEach(this::startDeletion);
+      failedDeletions.clear();
+    }
+  }
+
+  private void startDeletion(JobKey key, List<DiskAction> actions) {
+    redefinedByRemovedJob.putIfAbsent(key, false);
+    disks.submitActions(actions, succeeded -> {
+      if (!succeeded) {
+        failedDeletions.put(key, actions);
+      }
+      if (Boolean.TRUE.equals(redefinedByRemovedJob.remove(key))) {
+        link.reconnect();
+      }
+    });
   }
 
   /** One event does both, so a connection gets either this or a Register without the output. */

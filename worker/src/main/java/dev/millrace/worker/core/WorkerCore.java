@@ -200,7 +200,8 @@ public final class WorkerCore {
     measuredDiskReads = diskReads;
     heartbeat.addAllTransfers(transfers.takeIncrements());
     link.sendHeartbeat(heartbeat.build());
-    jobs.startDeferredDiskWork();
+    jobs.retryDeletions(elapsedMillis);
+jobs.startDeferredDiskWork();
     return heartbeat.getAttemptsCount();
   }
 

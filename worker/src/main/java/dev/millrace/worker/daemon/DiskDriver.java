@@ -67,14 +67,14 @@ final class DiskDriver implements Disks {
     diskThread.execute(() -> events.wrapCallback(callback).accept(executeActions(actions)));
   }
 
-  /** Returns false if a rename has failed. */
+  /** Returns false if a rename or a deletion has failed. */
   private boolean executeActions(List<DiskAction> actions) {
     boolean succeeded = true;
     for (DiskAction action : actions) {
       switch (action) {
         case DiskAction.AppendToInventory(JobPaths paths, ByteString entry) ->
             runOnDisk(paths.directory(), () -> appendToInventory(paths, entry));
-        case DiskAction.Delete(Path path) -> runOnDisk(path, () -> disks.deleteRecursively(path));
+        case DiskAction.Delete(Path path) -> succeeded &= tryDelete(path);
         case DiskAction.DeleteScratch(Path directory) ->
             runOnDisk(directory, () -> deleteScratch(directory));
         case DiskAction.Rename(Path source, Path target) ->
@@ -84,6 +84,16 @@ final class DiskDriver implements Disks {
       }
     }
     return succeeded;
+  }
+
+  /** Returns false if {@code path} may remain. A hung disk deletes it when it recovers. */
+  private boolean tryDelete(Path path) {
+    boolean remains = disks.runUnlessHung(path, () -> {
+      disks.deleteRecursively(path);
+      // Every lookup may fail on a failed disk, also for the jobs that never used it.
+      return disks.isOnFailedDisk(path) ? Files.exists(path) : !Files.notExists(path);
+    });
+    return !remains;
   }
 
   private void runOnDisk(Path file, Runnable operation) {

@@ -49,6 +49,7 @@ final class SimulatedMachine implements Disks, Installer, Shuffle {
   private final boolean failedDiskHangs;
   private final Deque<Runnable> diskQueue = new ArrayDeque<>();
   private int homeIndex;
+  boolean failsDeletions;
 
   SimulatedMachine(EventSchedule schedule, boolean isolatesUsers, boolean failedDiskHangs) {
     this.schedule = schedule;
@@ -221,6 +222,9 @@ final class SimulatedMachine implements Disks, Installer, Shuffle {
         }
       }
       case DiskAction.Delete(Path path) -> {
+if (failsDeletions) {
+return false;
+}
         files.removeIf(file -> file.startsWith(path));
         if (directories.remove(path)) {
           inventoriedFiles.removeIf(file -> file.startsWith(path));
