@@ -1,8 +1,8 @@
 package dev.millrace.cli.client;
 
-import dev.millrace.coordinator.http.api.ApiHeaders;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
+import dev.millrace.coordinator.http.api.ApiHeaders;
 import dev.millrace.coordinator.http.api.Json;
 import dev.millrace.protocol.security.ClusterCertificate;
 import java.io.IOException;

@@ -64,7 +64,8 @@ final class LeaderChannel {
         if (url == null) {
           // A coordinator on an overloaded machine needs more than the first probe's timeout.
           long elapsedMillis = (System.nanoTime() - startNanos) / 1_000_000;
-          url = probeCoordinators(Math.clamp(elapsedMillis / 4, PROBE_TIMEOUT_MILLIS, 10_000), null);
+          url =
+              probeCoordinators(Math.clamp(elapsedMillis / 4, PROBE_TIMEOUT_MILLIS, 10_000), null);
           leaderUrl = url;
         }
         Response response = transport.sendRequest(url, call, responseTimeoutMillis);

@@ -1,6 +1,5 @@
 package dev.millrace.cli.client;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -218,22 +218,26 @@ class ApiClientTest {
 
   @Test
   void usesLeaderWithStalledLogUntilASuccessorLeads() throws IOException {
-    URI predecessor = startServer(exchange -> {
-      exchange.getResponseHeaders().set("Millrace-Log-Stalled", "true");
-      if (exchange.getRequestURI().getPath().startsWith("/health")) {
-        sendJson(exchange, 503, new ApiError(ErrorCode.NOT_LEADER, "stalled", null));
-      } else {
-        sendJson(exchange, 200, createStatus("request", JobState.RUNNING));
-      }
-    });
+    URI predecessor =
+        startServer(
+            exchange -> {
+              exchange.getResponseHeaders().set("Millrace-Log-Stalled", "true");
+              if (exchange.getRequestURI().getPath().startsWith("/health")) {
+                sendJson(exchange, 503, new ApiError(ErrorCode.NOT_LEADER, "stalled", null));
+              } else {
+                sendJson(exchange, 200, createStatus("request", JobState.RUNNING));
+              }
+            });
     var hasTakenOver = new AtomicBoolean();
-    URI successor = startServer(exchange -> {
-      if (hasTakenOver.get()) {
-        sendJson(exchange, 200, createStatus("request", JobState.COMMITTED));
-      } else {
-        sendJson(exchange, 503, new ApiError(ErrorCode.NOT_LEADER, "standby", null));
-      }
-    });
+    URI successor =
+        startServer(
+            exchange -> {
+              if (hasTakenOver.get()) {
+                sendJson(exchange, 200, createStatus("request", JobState.COMMITTED));
+              } else {
+                sendJson(exchange, 503, new ApiError(ErrorCode.NOT_LEADER, "standby", null));
+              }
+            });
     ApiClient client = createClient(LONG_TIMEOUT, predecessor, successor);
     assertThat(client.awaitJob("day", 1).summary().state()).isEqualTo(JobState.RUNNING);
 

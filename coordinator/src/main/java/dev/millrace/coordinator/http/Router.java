@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.http;
 
-import dev.millrace.coordinator.http.api.ApiHeaders;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -12,6 +11,7 @@ import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.event.RequestRejectedException;
 import dev.millrace.coordinator.http.api.ApiError;
+import dev.millrace.coordinator.http.api.ApiHeaders;
 import dev.millrace.coordinator.http.api.ApiLimits;
 import dev.millrace.coordinator.http.api.ErrorCode;
 import dev.millrace.coordinator.server.CoordinatorService;

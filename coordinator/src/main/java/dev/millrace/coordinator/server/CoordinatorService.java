@@ -7,8 +7,9 @@ import java.io.InputStream;
 import java.util.List;
 
 /**
- * The blocking, thread-safe interface of a coordinator. Every method but {@link #getLeadership} and {@link #mayHaveSuccessor} can
- * throw {@link NotLeaderException} or {@link RequestRejectedException}.
+ * The blocking, thread-safe interface of a coordinator. Every method but {@link #getLeadership} and
+ * {@link #mayHaveSuccessor} can throw {@link NotLeaderException} or {@link
+ * RequestRejectedException}.
  */
 public interface CoordinatorService {
   /** Passes {@code request} to the state machine and waits for its reply. */

@@ -102,11 +102,11 @@ class RequestFuzzTest {
     }
 
     @Override
-  public boolean mayHaveSuccessor() {
-    return false;
-  }
+    public boolean mayHaveSuccessor() {
+      return false;
+    }
 
-  @Override
+    @Override
     public Leadership getLeadership() {
       return new Leadership("fake", true, null, List.of(), null);
     }

@@ -20,6 +20,9 @@ public interface Disks {
 
   void submitActions(List<DiskAction> actions);
 
-  /** Calls {@code callback}, before the queue continues, with false if a rename or a deletion has failed. */
+  /**
+   * Calls {@code callback}, before the queue continues, with false if a rename or a deletion has
+   * failed.
+   */
   void submitActions(List<DiskAction> actions, Consumer<Boolean> callback);
 }

@@ -76,7 +76,7 @@ final class JobTable {
   }
 
   private LocalJob addJob(DefineJob definition) {
-failedDeletions.remove(definition.getJob()); // The next removal deletes its files.
+    failedDeletions.remove(definition.getJob()); // The next removal deletes its files.
     return jobs.computeIfAbsent(
         definition.getJob(),
         key -> {
@@ -308,14 +308,16 @@ failedDeletions.remove(definition.getJob()); // The next removal deletes its fil
 
   private void startDeletion(JobKey key, List<DiskAction> actions) {
     redefinedByRemovedJob.putIfAbsent(key, false);
-    disks.submitActions(actions, succeeded -> {
-      if (!succeeded) {
-        failedDeletions.put(key, actions);
-      }
-      if (Boolean.TRUE.equals(redefinedByRemovedJob.remove(key))) {
-        link.reconnect();
-      }
-    });
+    disks.submitActions(
+        actions,
+        succeeded -> {
+          if (!succeeded) {
+            failedDeletions.put(key, actions);
+          }
+          if (Boolean.TRUE.equals(redefinedByRemovedJob.remove(key))) {
+            link.reconnect();
+          }
+        });
   }
 
   /** One event does both, so a connection gets either this or a Register without the output. */

@@ -201,7 +201,7 @@ public final class WorkerCore {
     heartbeat.addAllTransfers(transfers.takeIncrements());
     link.sendHeartbeat(heartbeat.build());
     jobs.retryDeletions(elapsedMillis);
-jobs.startDeferredDiskWork();
+    jobs.startDeferredDiskWork();
     return heartbeat.getAttemptsCount();
   }
 

@@ -88,11 +88,14 @@ final class DiskDriver implements Disks {
 
   /** Returns false if {@code path} may remain. A hung disk deletes it when it recovers. */
   private boolean tryDelete(Path path) {
-    boolean remains = disks.runUnlessHung(path, () -> {
-      disks.deleteRecursively(path);
-      // Every lookup may fail on a failed disk, also for the jobs that never used it.
-      return disks.isOnFailedDisk(path) ? Files.exists(path) : !Files.notExists(path);
-    });
+    boolean remains =
+        disks.runUnlessHung(
+            path,
+            () -> {
+              disks.deleteRecursively(path);
+              // Every lookup may fail on a failed disk, also for the jobs that never used it.
+              return disks.isOnFailedDisk(path) ? Files.exists(path) : !Files.notExists(path);
+            });
     return !remains;
   }
 

@@ -1,18 +1,27 @@
 package dev.millrace.worker.core;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.millrace.protocol.message.DefineJob;
+import java.nio.file.Path;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import java.util.Objects;
-import java.nio.file.Path;
-import static org.assertj.core.api.Assertions.assertThat;
 
 final class JobDeletionTest {
   private final SimulatedMachine machine = new SimulatedMachine(new EventSchedule(0), false, false);
   private final EventTime time = new EventTime();
-  private final JobTable jobs = new JobTable(new Environment(time, machine, (_, _) -> {
-    throw new AssertionError("no executor is needed");
-  }, machine, machine), new LeaderLink(time));
+  private final JobTable jobs =
+      new JobTable(
+          new Environment(
+              time,
+              machine,
+              (_, _) -> {
+                throw new AssertionError("no executor is needed");
+              },
+              machine,
+              machine),
+          new LeaderLink(time));
   private final DefineJob definition = DefineJob.getDefaultInstance();
   private final Path file = machine.getHomePaths(definition.getJob()).directory().resolve("output");
 

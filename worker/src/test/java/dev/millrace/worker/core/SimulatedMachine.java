@@ -222,9 +222,9 @@ final class SimulatedMachine implements Disks, Installer, Shuffle {
         }
       }
       case DiskAction.Delete(Path path) -> {
-if (failsDeletions) {
-return false;
-}
+        if (failsDeletions) {
+          return false;
+        }
         files.removeIf(file -> file.startsWith(path));
         if (directories.remove(path)) {
           inventoriedFiles.removeIf(file -> file.startsWith(path));
