@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.commit;
 
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -229,6 +230,20 @@ public final class ArtifactStore {
   }
 
   /**
+   * Deletes the predecessors' artifacts that no job needs and that were uploaded before {@code
+   * cutoff}. It writes nothing, so it works in full storage.
+   */
+  public void deleteUnusedOfPredecessors(Set<String> liveHashes, Instant cutoff) throws StorageException {
+    for (StoragePath predecessor : listOlderDirectories()) {
+      for (FileStatus entry : storage.listDirectory(predecessor)) {
+        if (Digests.isSha256(entry.path().getName()) && !liveHashes.contains(entry.path().getName()) && Instant.EPOCH.plusNanos(entry.modificationTimeNanos()).isBefore(cutoff)) {
+          storage.deleteRecursively(entry.path());
+        }
+      }
+    }
+  }
+
+  /**
    * Makes an inline artifact survive a plain copy. The next clean-up repeats it after a failure.
    */
   public void copyToBlocks(String sha256) {
@@ -311,7 +326,11 @@ public final class ArtifactStore {
   /** Lists oldest first. Files move only to newer directories, so that order cannot miss one. */
   private List<StoragePath> listPredecessors() throws StorageException {
     createDirectory();
-    return storage.listDirectory(directory.getParent()).stream()
+return listOlderDirectories();
+}
+
+private List<StoragePath> listOlderDirectories() throws StorageException {
+return storage.listDirectory(directory.getParent()).stream()
         .filter(FileStatus::isDirectory)
         .map(FileStatus::path)
         .filter(path -> path.compareTo(directory) < 0)

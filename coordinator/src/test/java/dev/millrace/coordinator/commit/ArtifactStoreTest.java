@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.commit;
 
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -49,7 +50,19 @@ class ArtifactStoreTest {
   }
 
   @Test
-  void deposedLeaderCannotDeleteWhatItsSuccessorUses() throws IOException {
+void candidateFreesOnlyOldArtifactsWithoutAJob() throws IOException {
+uploadText(openStore(1), "abc");
+ArtifactStore candidate = openStore(2);
+candidate.deleteUnusedOfPredecessors(Set.of(SHA256_OF_ABC), Instant.MAX);
+candidate.deleteUnusedOfPredecessors(Set.of(), Instant.EPOCH);
+openStore(0).deleteUnusedOfPredecessors(Set.of(), Instant.MAX);
+assertThat(countFiles()).isOne();
+candidate.deleteUnusedOfPredecessors(Set.of(), Instant.MAX);
+assertThat(countFiles()).isZero();
+}
+
+@Test
+void deposedLeaderCannotDeleteWhatItsSuccessorUses() throws IOException {
     ArtifactStore deposed = openStore(9);
     uploadText(deposed, "abc");
     ArtifactStore successor = openStore(16);

@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.core;
 
+import dev.millrace.protocol.message.OverwriteMode;
+import java.util.Collections;
 import static dev.millrace.coordinator.core.model.ModelCluster.ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,6 +53,83 @@ class ContainmentTest {
     assertThat(oldest.outputFiles()).isEmpty();
     assertThat(oldest.status().warnings()).singleElement().asString().contains("no longer lists");
     assertThat(cluster.sendRequest(new Request.GetReport("job-3")).outputFiles()).hasSize(1_200);
+  }
+
+  @Test
+  void aLargeReportEvictsNoJobAndTrimsNoSmallReport() {
+    ModelCluster cluster = runJobsInLongHistory(25, 1);
+    cluster.runJob(new ModelJob("large", 3_000, 0));
+    cluster.runFor(100);
+    assertThat(cluster.sendRequest(new Request.ListJobs())).hasSize(26);
+    assertThat(cluster.sendRequest(new Request.GetReport("job-0")).outputFiles()).hasSize(1);
+  }
+
+  @Test
+  void manySmallReportsAreTrimmedInsteadOfEvicted() {
+    ModelCluster cluster = runJobsInLongHistory(40, 200);
+    cluster.restartCoordinator();
+    assertThat(cluster.sendRequest(new Request.ListJobs())).hasSize(40);
+    assertThat(cluster.sendRequest(new Request.GetReport("job-0")).outputFiles()).isEmpty();
+    assertThat(cluster.sendRequest(new Request.GetReport("job-20")).outputFiles()).hasSize(200);
+  }
+
+  @Test
+  void aJobWithLargeParametersEvictsOnlyItself() {
+    ModelCluster cluster = runJobsInLongHistory(5, 1);
+    culprit.request.getProgramBuilder().putParameters("table", "a".repeat(HEAP_BYTES / 20));
+    cluster.runJob(culprit);
+    for (int index = 0; index < 20; index++) {
+      cluster.runJob(new ModelJob("later-" + index, 1, 0));
+    }
+    cluster.runFor(100);
+    assertThat(cluster.sendRequest(new Request.ListJobs())).hasSize(25);
+    assertThat(cluster.sendRequest(new Request.GetReport("job-0")).outputFiles()).hasSize(1);
+  }
+
+  @Test
+  void dropsTheFileListsOfACommitThatAFailedRunFollows() {
+    ModelCluster cluster = runJobsInLongHistory(1, 3_000);
+    var rerun = new ModelJob("job-0", 1, 0);
+    rerun.request.setOverwrite(OverwriteMode.OVERWRITE_ALL).setRequestId("rerun").addInputUris("file:/other");
+    cluster.submitJob(rerun);
+    cluster.sendRequest(new Request.CancelJob(ADMINISTRATOR, "job-0"));
+    cluster.runFor(1_000);
+    cluster.restartCoordinator();
+    assertThat(cluster.sendRequest(new Request.GetReport("job-0")).committedRun().outputFiles()).isEmpty();
+  }
+
+  @Test
+  void countsTheObjectsOfShortParameters() {
+    ModelCluster cluster = createSmallCluster();
+    for (int index = 0; index < HEAP_BYTES / 200; index++) {
+      culprit.request.getProgramBuilder().putParameters(Integer.toString(index), "");
+    }
+    assertThat(cluster.expectRejection(cluster.buildSubmission(culprit))).isEqualTo(RejectionReason.INVALID);
+  }
+
+  @Test
+  void aLaterStageWaitsUntilItFitsBesideTheOtherJobs() {
+    ModelCluster cluster = createClusterWithPipelines(List.of(culprit));
+    other.mapCpuMillis = 3_600_000;
+    cluster.submitJob(other);
+    cluster.submitJob(culprit);
+    cluster.runFor(30_000);
+    assertThat(cluster.getStatus(culprit).summary().waitingFor()).contains("no room for the next stage");
+
+    cluster.sendRequest(new Request.DrainWorker(ADMINISTRATOR, cluster.sendRequest(new Request.ListWorkers()).getFirst().id(), true));
+    cluster.sendRequest(new Request.CancelJob(ADMINISTRATOR, "other"));
+    cluster.runFor(1_000);
+    assertThat(cluster.getStatus(culprit).summary().maps().total()).isGreaterThanOrEqualTo(90);
+  }
+
+  @Test
+  void onlyOneOfThePipelinesThatWaitForEachOtherFails() {
+    ModelCluster cluster = createClusterWithPipelines(List.of(culprit, other));
+    culprit.mapCpuMillis = 20_000;
+    cluster.submitJob(other);
+    cluster.submitJob(culprit);
+    assertThat(cluster.awaitEnd(culprit).summary().failure()).contains("beside the other pipelines");
+    assertThat(cluster.getStatus(other).summary().state().isTerminal()).isFalse();
   }
 
   @Test
@@ -133,5 +212,35 @@ class ContainmentTest {
 
   private static ModelCluster createSmallCluster() {
     return new ModelCluster(new CoreConfig(200, 10_000, 10, 10_000, 10, 10, HEAP_BYTES, ""), 1);
+  }
+
+
+  private static ModelCluster runJobsInLongHistory(int jobCount, int mapCount) {
+    var cluster = new ModelCluster(new CoreConfig(200, 10_000, 10, 10_000, 10, 1_000, HEAP_BYTES, ""), 1);
+    cluster.addWorkers(4, 50);
+    for (int index = 0; index < jobCount; index++) {
+      cluster.runJob(new ModelJob("job-" + index, mapCount, 0));
+    }
+    cluster.runFor(100);
+    return cluster;
+  }
+
+  /** The cluster allows 100 tasks, and the second stage of each pipeline has 90. */
+  private static ModelCluster createClusterWithPipelines(List<ModelJob> pipelines) {
+    var cluster = new ModelCluster(new CoreConfig(200, 10_000, 10, 100, 10, 10, HEAP_BYTES, ""), 1);
+    cluster.addWorkers(1, 60);
+    pipelines.forEach(job -> job.stageNames = List.of("first", "second"));
+    cluster.storageOverride =
+        operation ->
+            operation instanceof StorageOperation.PlanNextStage next
+                ? new StorageResult.Planned(
+                    next.plan().toBuilder()
+                        .clearSplits()
+                        .addAllSplits(Collections.nCopies(90, next.plan().getSplits(0)))
+                        .setReducerCount(0)
+                        .setPipeline(next.plan().getPipeline().toBuilder().addFinishedStages(next.finished()))
+                        .build())
+                : null;
+    return cluster;
   }
 }

@@ -1,5 +1,9 @@
 package dev.millrace.coordinator.core.job;
 
+import dev.millrace.coordinator.core.state.HeapEstimates;
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.event.Command;
@@ -33,7 +37,7 @@ final class HistoryRetention {
   /** Large reports never evict the latest jobs, whose clients may still ask for the outcome. */
   private static final int MIN_HISTORY_JOBS = 20;
 
-  /** A shorter list of files saves too little to be dropped. */
+  /** Shorter lists of files are dropped only after all longer ones. */
   private static final int MIN_TRIMMED_FILES = 1_000;
 
   private record StageTimeline(@Nullable String name, Timeline timeline) {}
@@ -86,25 +90,15 @@ final class HistoryRetention {
         .toList();
   }
 
-  /** Evicts the oldest jobs above the limits, except those whose staging directory remains. */
+  /** Applies the limits. A job whose staging directory remains is never evicted. */
   void evictJobs() {
-    Map<String, JobEnded> jobs = history.getJobsById();
-    trimReports();
-    while (true) {
-      int limit =
-          history.getHeapBytes() > config.getMaxHistoryBytes()
-              ? Math.min(MIN_HISTORY_JOBS, config.maxHistoryJobs())
-              : config.maxHistoryJobs();
-      String jobId =
-          jobs.keySet().stream()
-              .limit(Math.max(0, jobs.size() - limit))
-              .filter(id -> !history.hasStaging(id))
-              .findFirst()
-              .orElse(null);
-      if (jobId == null) {
-        return;
-      }
-      evictJob(requireNonNull(jobs.get(jobId)), /* runsAgain= */ false);
+    for (JobEnded job : listOlderJobs(config.maxHistoryJobs())) {
+      evictJob(job, /* runsAgain= */ false);
+    }
+    if (history.getHeapBytes() > config.getMaxHistoryBytes()) {
+      trimLargeReports();
+      evictLargestJobs();
+      trimSmallReports();
     }
   }
 
@@ -130,25 +124,73 @@ final class HistoryRetention {
   }
 
   /** Drops the file lists of the oldest large reports, but never those of the latest job. */
-  private void trimReports() {
-    if (history.getHeapBytes() <= config.getMaxHistoryBytes()) {
-      return;
-    }
-    List<JobEnded> jobs = List.copyOf(history.getJobsById().values());
-    for (JobEnded job : jobs.subList(0, Math.max(0, jobs.size() - 1))) {
-      if (history.getHeapBytes() > config.getMaxHistoryBytes()
-          && job.getInputFilesCount()
-                  + job.getPartitionsList().stream()
-                      .mapToInt(PartitionSummary::getOutputsCount)
-                      .sum()
-              >= MIN_TRIMMED_FILES) {
-        outbox.appendRecord(
-            LogRecord.newBuilder()
-                .setReportTrimmed(
-                    ReportTrimmed.newBuilder()
-                        .setJobId(job.getSubmission().getRequest().getJobId())));
+  private void trimLargeReports() {
+    List<JobEnded> runs = addEarlierCommits(history.getJobsById().values());
+    for (JobEnded run : runs.subList(0, runs.size() - 1)) {
+      if (history.getHeapBytes() > config.getMaxHistoryBytes() && countFiles(run) >= MIN_TRIMMED_FILES) {
+        trimReport(run);
       }
     }
+  }
+
+  /** Jobs with large parameters or counters make room themselves, so that others stay known. */
+  private void evictLargestJobs() {
+    List<Map.Entry<JobEnded, Long>> sizes =
+        listOlderJobs(MIN_HISTORY_JOBS).stream()
+            .map(job -> Map.entry(job, estimateStatusBytes(job)))
+            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+            .toList();
+    long totalBytes = sizes.stream().mapToLong(Map.Entry::getValue).sum();
+    for (Map.Entry<JobEnded, Long> size : sizes) {
+      if (totalBytes > config.getMaxHistoryBytes()) {
+        totalBytes -= size.getValue();
+        evictJob(size.getKey(), /* runsAgain= */ false);
+      }
+    }
+  }
+
+  /** Leaves the latest jobs out of the sum, because one of them may exceed the limit by itself. */
+  private void trimSmallReports() {
+    List<JobEnded> runs = addEarlierCommits(listOlderJobs(MIN_HISTORY_JOBS));
+    long latestBytes =
+        history.getHeapBytes() - runs.stream().mapToLong(HeapEstimates::estimateEndedJobBytes).sum();
+    for (JobEnded run : runs) {
+      if (history.getHeapBytes() - latestBytes > config.getMaxHistoryBytes() && countFiles(run) > 0) {
+        trimReport(run);
+      }
+    }
+  }
+
+  /** Lists, oldest first, the jobs without a staging directory before the last {@code count}. */
+  private List<JobEnded> listOlderJobs(int count) {
+    return history.getJobsById().entrySet().stream()
+        .limit(Math.max(0, history.getJobsById().size() - count))
+        .filter(entry -> !history.hasStaging(entry.getKey()))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  private List<JobEnded> addEarlierCommits(Collection<JobEnded> jobs) {
+    return Stream.concat(history.listEarlierCommits().stream(), jobs.stream()).toList();
+  }
+
+  /** Includes the earlier commit of the job's ID, which is evicted with it. */
+  private long estimateStatusBytes(JobEnded job) {
+    JobEnded earlier = history.findEarlierCommit(job.getSubmission().getRequest().getJobId());
+    return HeapEstimates.estimateStatusBytes(job) + (earlier == null ? 0 : HeapEstimates.estimateStatusBytes(earlier));
+  }
+
+  private static int countFiles(JobEnded run) {
+    return run.getInputFilesCount()
+        + run.getPartitionsList().stream().mapToInt(partition -> Math.max(1, partition.getOutputsCount())).sum();
+  }
+
+  private void trimReport(JobEnded run) {
+    String jobId = run.getSubmission().getRequest().getJobId();
+    outbox.appendRecord(
+        LogRecord.newBuilder()
+            .setReportTrimmed(
+                ReportTrimmed.newBuilder().setJobId(jobId).setIsEarlierCommit(run.equals(history.findEarlierCommit(jobId)))));
   }
 
   private void retainTimeline(String jobId, StageTimeline stage) {

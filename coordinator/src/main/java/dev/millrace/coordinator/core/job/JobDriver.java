@@ -30,6 +30,9 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
   interface EndListener {
     void onJobEnded(JobDriver driver, @Nullable String failure);
 
+    /** Returns whether the stage {@code nextPlan} has to wait for other jobs to end. */
+    boolean tryDeferStage(JobDriver driver, JobPlan nextPlan);
+
     /** The driver's stage of a pipeline has finished, and {@code nextPlan} follows it. */
     void onStageFinished(JobDriver driver, JobPlan nextPlan);
 
@@ -38,6 +41,7 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
   }
 
   static final String STARTED = "started";
+private static final long STAGE_POLL_MILLIS = 500;
   private static final String RESTART_WARNING =
       "The job was restarted after an upgrade, so that its output comes from tasks of one release.";
 
@@ -388,8 +392,11 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
   /** Waits until storage has shown that the pipeline has not committed already. */
   private void finishStage() {
     if (plannedStage != null && !ended && !isVerifyingStages && !verifier.mayHaveCommitted()) {
-      ended = true;
-      endListener.onStageFinished(this, plannedStage);
+      if (endListener.tryDeferStage(this, plannedStage)) {
+clock.scheduleTimer(STAGE_POLL_MILLIS, this::finishStage);
+} else {
+ended = true; endListener.onStageFinished(this, plannedStage);
+}
     }
   }
 }

@@ -267,7 +267,10 @@ public final class JobQueries {
           + outbox.getLogStallMillis() / 1000
           + " s";
     }
-    return isCommitting(driver) ? "the output to be published" : activity.waitingFor();
+    if (registry.stages.isWaiting(driver.ledger.getKey())) {
+return "other jobs to end, because the coordinator's heap has no room for the next stage";
+}
+return isCommitting(driver) ? "the output to be published" : activity.waitingFor();
   }
 
   private static boolean isCommitting(JobDriver driver) {

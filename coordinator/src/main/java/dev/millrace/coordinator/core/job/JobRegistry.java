@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.job;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -37,6 +38,11 @@ public final class JobRegistry implements JobDriver.EndListener {
   private static final int MAX_HANGS_PER_JOB = 2;
 
   final StagingCleaner staging;
+  final StageAdmission stages;
+
+  /** The jobs whose end is not durable yet, so that a successor may resume them. */
+  private final List<JobLedger> endingJobs = new ArrayList<>();
+
   final InputListings listings;
   private final HistoryRetention history;
   private final CoreConfig config;
@@ -72,7 +78,8 @@ public final class JobRegistry implements JobDriver.EndListener {
     this.dispatcher = dispatcher;
     this.scheduler = scheduler;
     history = new HistoryRetention(config, state.getHistory(), outbox);
-    staging = new StagingCleaner(state, outbox, clock, dispatcher, history::evictJobs);
+    stages = new StageAdmission(config, state);
+staging = new StagingCleaner(state, outbox, clock, dispatcher, history::evictJobs);
     listings = new InputListings(config, state, dispatcher, this);
   }
 
@@ -170,6 +177,11 @@ public final class JobRegistry implements JobDriver.EndListener {
     return drivers.values();
   }
 
+  /** Returns the jobs that are active in this leader's state or in the durable part of its log. */
+  Stream<JobLedger> streamResumableJobs() {
+    return Stream.concat(state.getActiveJobs().stream(), endingJobs.stream());
+  }
+
   JobActivity getActivity(String jobId) {
     JobLedger ledger = state.findActiveJob(jobId);
     return ledger != null
@@ -232,11 +244,16 @@ public final class JobRegistry implements JobDriver.EndListener {
     return driver;
   }
 
+  @Override
+  public boolean tryDeferStage(JobDriver driver, JobPlan nextPlan) {
+    return stages.tryDeferStage(driver.ledger, nextPlan);
+  }
+
   /** Starts the next ledger at once: its storage operations wait for the log, as all do. */
   @Override
   public void onStageFinished(JobDriver driver, JobPlan nextPlan) {
     JobLedger finished = driver.ledger;
-    String excess = findExcess(finished.getRequest(), nextPlan);
+    String excess = stages.findExcess(finished, nextPlan);
     if (excess != null) {
       onJobEnded(driver, excess);
       return;
@@ -270,6 +287,7 @@ public final class JobRegistry implements JobDriver.EndListener {
     }
     outbox.appendRecord(LogRecord.newBuilder().setJobRestarted(submission));
     driver.markReplaced();
+stages.removeJob(previous.getKey());
     scheduler.removeJob(previous.getKey());
     history.removeLedgers(previous.getId());
     outbox.logWarning("Job " + previous.getId() + " is restarted after " + cause.description);
@@ -294,24 +312,13 @@ public final class JobRegistry implements JobDriver.EndListener {
         .clearCommitRound();
   }
 
-  /** A logged stage that exhausted the heap would also stop every successor. */
-  private @Nullable String findExcess(JobRequest request, JobPlan plan) {
-    long taskCount = (long) plan.getSplitsCount() + plan.getReducerCount();
-    return taskCount > config.maxActiveTasks()
-            || plan.getReducerCount() > config.maxReducerCount()
-            || HeapEstimates.estimateActiveJobBytes(request, plan) > config.getMaxActiveBytes()
-        ? "The next stage has "
-            + plan.getSplitsCount()
-            + " maps and "
-            + plan.getReducerCount()
-            + " reducers, more than the coordinator allows; use a larger split size or fewer reducers"
-        : null;
-  }
+  
 
   @Override
   public void onJobEnded(JobDriver driver, @Nullable String failure) {
     JobLedger ledger = driver.ledger;
     listings.onJobEnded(ledger);
+stages.removeJob(ledger.getKey());
     if (failure == null) {
       commitListener.accept(ledger);
     }
@@ -334,7 +341,9 @@ public final class JobRegistry implements JobDriver.EndListener {
     // After the record, which the messages that remove the job from workers must wait for.
     history.addLedger(
         ledger.getId(), driver.pipeline.findStageName(), scheduler.removeJob(ledger.getKey()));
-    outbox.runWhenDurable(() -> reportEnd(ledger.getId(), failure));
+    endingJobs.add(ledger);
+outbox.runWhenDurable(() -> endingJobs.remove(ledger));
+outbox.runWhenDurable(() -> reportEnd(ledger.getId(), failure));
     staging.deleteStaging(submission, driver.storage);
   }
 

@@ -59,7 +59,7 @@ public final class DurableState {
       case STAGING_TRACKED ->
           unownedStaging.put(record.getStagingTracked().getJob(), record.getStagingTracked());
       case STAGING_UNTRACKED -> unownedStaging.remove(record.getStagingUntracked().getJob());
-      case REPORT_TRIMMED -> history.trimReport(record.getReportTrimmed().getJobId());
+      case REPORT_TRIMMED -> history.trimReport(record.getReportTrimmed());
       case JOB_EVICTED -> history.removeJob(record.getJobEvicted());
       case TOKEN_ISSUED -> {
         TokenIssued token = record.getTokenIssued();

@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.core.state;
 
+import dev.millrace.protocol.log.ReportTrimmed;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.protocol.log.JobEnded;
@@ -24,6 +26,11 @@ public final class JobHistory {
 
   public SequencedMap<String, JobEnded> getJobsById() {
     return Collections.unmodifiableSequencedMap(jobsById);
+  }
+
+  /** Returns each run that {@link #findEarlierCommit} can find. */
+  public List<JobEnded> listEarlierCommits() {
+    return List.copyOf(earlierCommitsById.values());
   }
 
   public @Nullable JobEnded findJob(String jobId) {
@@ -80,15 +87,17 @@ public final class JobHistory {
     heapBytes -= job == null ? 0 : HeapEstimates.estimateEndedJobBytes(job);
   }
 
-  void trimReport(String jobId) {
-    JobEnded whole = requireNonNull(jobsById.get(jobId));
+  void trimReport(ReportTrimmed record) {
+    String jobId = record.getJobId();
+    Map<String, JobEnded> runsById = record.getIsEarlierCommit() ? earlierCommitsById : jobsById;
+    JobEnded whole = requireNonNull(runsById.get(jobId));
     JobEnded.Builder builder = whole.toBuilder().clearInputFiles().clearPartitions();
     builder
         .getTotalsBuilder()
         .addWarnings(
             "The report no longer lists the job's files, because the history of ended jobs reached its memory limit.");
     JobEnded trimmed = builder.build();
-    jobsById.put(jobId, trimmed);
+    runsById.put(jobId, trimmed);
     heapBytes +=
         HeapEstimates.estimateEndedJobBytes(trimmed) - HeapEstimates.estimateEndedJobBytes(whole);
   }

@@ -52,7 +52,10 @@ public final class ModelJob {
   /** Jobs with the same name and block size read the same blocks. */
   public String inputName;
 
-  public int splitsPerFile = 1;
+  /** Makes the job the first stage of a pipeline. The test plans the later ones. */
+public List<String> stageNames = List.of();
+
+public int splitsPerFile = 1;
   public int blocksPerSplit = 1;
 
   /** The replicas of each block, by its index in the whole input. */
@@ -126,6 +129,7 @@ public final class ModelJob {
           .setAddress("address-of-" + host)
           .setRack(hostRacks.apply(host));
     }
-    return plan.build();
+    stageNames.forEach(name -> plan.getPipelineBuilder().addStageNames(name));
+return plan.build();
   }
 }
