@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.commit;
 
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -21,6 +20,7 @@ import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.security.MessageDigest;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -233,10 +233,13 @@ public final class ArtifactStore {
    * Deletes the predecessors' artifacts that no job needs and that were uploaded before {@code
    * cutoff}. It writes nothing, so it works in full storage.
    */
-  public void deleteUnusedOfPredecessors(Set<String> liveHashes, Instant cutoff) throws StorageException {
+  public void deleteUnusedOfPredecessors(Set<String> liveHashes, Instant cutoff)
+      throws StorageException {
     for (StoragePath predecessor : listOlderDirectories()) {
       for (FileStatus entry : storage.listDirectory(predecessor)) {
-        if (Digests.isSha256(entry.path().getName()) && !liveHashes.contains(entry.path().getName()) && Instant.EPOCH.plusNanos(entry.modificationTimeNanos()).isBefore(cutoff)) {
+        if (Digests.isSha256(entry.path().getName())
+            && !liveHashes.contains(entry.path().getName())
+            && Instant.EPOCH.plusNanos(entry.modificationTimeNanos()).isBefore(cutoff)) {
           storage.deleteRecursively(entry.path());
         }
       }
@@ -326,11 +329,11 @@ public final class ArtifactStore {
   /** Lists oldest first. Files move only to newer directories, so that order cannot miss one. */
   private List<StoragePath> listPredecessors() throws StorageException {
     createDirectory();
-return listOlderDirectories();
-}
+    return listOlderDirectories();
+  }
 
-private List<StoragePath> listOlderDirectories() throws StorageException {
-return storage.listDirectory(directory.getParent()).stream()
+  private List<StoragePath> listOlderDirectories() throws StorageException {
+    return storage.listDirectory(directory.getParent()).stream()
         .filter(FileStatus::isDirectory)
         .map(FileStatus::path)
         .filter(path -> path.compareTo(directory) < 0)

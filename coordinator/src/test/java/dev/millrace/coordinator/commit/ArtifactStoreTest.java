@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.commit;
 
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -50,19 +50,19 @@ class ArtifactStoreTest {
   }
 
   @Test
-void candidateFreesOnlyOldArtifactsWithoutAJob() throws IOException {
-uploadText(openStore(1), "abc");
-ArtifactStore candidate = openStore(2);
-candidate.deleteUnusedOfPredecessors(Set.of(SHA256_OF_ABC), Instant.MAX);
-candidate.deleteUnusedOfPredecessors(Set.of(), Instant.EPOCH);
-openStore(0).deleteUnusedOfPredecessors(Set.of(), Instant.MAX);
-assertThat(countFiles()).isOne();
-candidate.deleteUnusedOfPredecessors(Set.of(), Instant.MAX);
-assertThat(countFiles()).isZero();
-}
+  void candidateFreesOnlyOldArtifactsWithoutAJob() throws IOException {
+    uploadText(openStore(1), "abc");
+    ArtifactStore candidate = openStore(2);
+    candidate.deleteUnusedOfPredecessors(Set.of(SHA256_OF_ABC), Instant.MAX);
+    candidate.deleteUnusedOfPredecessors(Set.of(), Instant.EPOCH);
+    openStore(0).deleteUnusedOfPredecessors(Set.of(), Instant.MAX);
+    assertThat(countFiles()).isOne();
+    candidate.deleteUnusedOfPredecessors(Set.of(), Instant.MAX);
+    assertThat(countFiles()).isZero();
+  }
 
-@Test
-void deposedLeaderCannotDeleteWhatItsSuccessorUses() throws IOException {
+  @Test
+  void deposedLeaderCannotDeleteWhatItsSuccessorUses() throws IOException {
     ArtifactStore deposed = openStore(9);
     uploadText(deposed, "abc");
     ArtifactStore successor = openStore(16);

@@ -1,7 +1,5 @@
 package dev.millrace.coordinator.core;
 
-import dev.millrace.protocol.message.OverwriteMode;
-import java.util.Collections;
 import static dev.millrace.coordinator.core.model.ModelCluster.ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +13,9 @@ import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.view.JobReport;
 import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.protocol.message.TaskKind;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
@@ -90,12 +90,17 @@ class ContainmentTest {
   void dropsTheFileListsOfACommitThatAFailedRunFollows() {
     ModelCluster cluster = runJobsInLongHistory(1, 3_000);
     var rerun = new ModelJob("job-0", 1, 0);
-    rerun.request.setOverwrite(OverwriteMode.OVERWRITE_ALL).setRequestId("rerun").addInputUris("file:/other");
+    rerun
+        .request
+        .setOverwrite(OverwriteMode.OVERWRITE_ALL)
+        .setRequestId("rerun")
+        .addInputUris("file:/other");
     cluster.submitJob(rerun);
     cluster.sendRequest(new Request.CancelJob(ADMINISTRATOR, "job-0"));
     cluster.runFor(1_000);
     cluster.restartCoordinator();
-    assertThat(cluster.sendRequest(new Request.GetReport("job-0")).committedRun().outputFiles()).isEmpty();
+    assertThat(cluster.sendRequest(new Request.GetReport("job-0")).committedRun().outputFiles())
+        .isEmpty();
   }
 
   @Test
@@ -104,7 +109,8 @@ class ContainmentTest {
     for (int index = 0; index < HEAP_BYTES / 200; index++) {
       culprit.request.getProgramBuilder().putParameters(Integer.toString(index), "");
     }
-    assertThat(cluster.expectRejection(cluster.buildSubmission(culprit))).isEqualTo(RejectionReason.INVALID);
+    assertThat(cluster.expectRejection(cluster.buildSubmission(culprit)))
+        .isEqualTo(RejectionReason.INVALID);
   }
 
   @Test
@@ -114,9 +120,12 @@ class ContainmentTest {
     cluster.submitJob(other);
     cluster.submitJob(culprit);
     cluster.runFor(30_000);
-    assertThat(cluster.getStatus(culprit).summary().waitingFor()).contains("no room for the next stage");
+    assertThat(cluster.getStatus(culprit).summary().waitingFor())
+        .contains("no room for the next stage");
 
-    cluster.sendRequest(new Request.DrainWorker(ADMINISTRATOR, cluster.sendRequest(new Request.ListWorkers()).getFirst().id(), true));
+    cluster.sendRequest(
+        new Request.DrainWorker(
+            ADMINISTRATOR, cluster.sendRequest(new Request.ListWorkers()).getFirst().id(), true));
     cluster.sendRequest(new Request.CancelJob(ADMINISTRATOR, "other"));
     cluster.runFor(1_000);
     assertThat(cluster.getStatus(culprit).summary().maps().total()).isGreaterThanOrEqualTo(90);
@@ -128,7 +137,8 @@ class ContainmentTest {
     culprit.mapCpuMillis = 20_000;
     cluster.submitJob(other);
     cluster.submitJob(culprit);
-    assertThat(cluster.awaitEnd(culprit).summary().failure()).contains("beside the other pipelines");
+    assertThat(cluster.awaitEnd(culprit).summary().failure())
+        .contains("beside the other pipelines");
     assertThat(cluster.getStatus(other).summary().state().isTerminal()).isFalse();
   }
 
@@ -214,9 +224,9 @@ class ContainmentTest {
     return new ModelCluster(new CoreConfig(200, 10_000, 10, 10_000, 10, 10, HEAP_BYTES, ""), 1);
   }
 
-
   private static ModelCluster runJobsInLongHistory(int jobCount, int mapCount) {
-    var cluster = new ModelCluster(new CoreConfig(200, 10_000, 10, 10_000, 10, 1_000, HEAP_BYTES, ""), 1);
+    var cluster =
+        new ModelCluster(new CoreConfig(200, 10_000, 10, 10_000, 10, 1_000, HEAP_BYTES, ""), 1);
     cluster.addWorkers(4, 50);
     for (int index = 0; index < jobCount; index++) {
       cluster.runJob(new ModelJob("job-" + index, mapCount, 0));
@@ -238,7 +248,9 @@ class ContainmentTest {
                         .clearSplits()
                         .addAllSplits(Collections.nCopies(90, next.plan().getSplits(0)))
                         .setReducerCount(0)
-                        .setPipeline(next.plan().getPipeline().toBuilder().addFinishedStages(next.finished()))
+                        .setPipeline(
+                            next.plan().getPipeline().toBuilder()
+                                .addFinishedStages(next.finished()))
                         .build())
                 : null;
     return cluster;

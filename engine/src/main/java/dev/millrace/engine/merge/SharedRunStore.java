@@ -61,12 +61,15 @@ final class SharedRunStore implements AutoCloseable {
     }
   }
 
-  /** Takes ownership of a run without blocking. It must not be called after {@link #close}. */
+  /**
+   * Takes ownership of a run without blocking. It must not be called after {@link #close}. A batch
+   * counts the cursors too, because a short compressed run needs a whole block to be merged.
+   */
   void enqueueRun(SortedRun run) {
     queue.add(run);
     queuedBytes.addAndGet(
         run instanceof MemoryRun small && small.pooledPageCount() == 0
-            ? small.getHeapBytes()
+            ? small.getHeapBytes() + small.getCursorBytes()
             : batchBytes);
   }
 

@@ -31,6 +31,14 @@ public interface JobProgram extends ProgramUsage, AutoCloseable {
   /** Reduces one partition. The program itself groups adjacent keys for a secondary sort. */
   void reduce(TaskContext context, SortedRecords input, RowSink output);
 
+  /**
+   * Returns whether user code notices where its input ends. It may then depend on the rest of a
+   * split or partition, and need not terminate on a prefix.
+   */
+  default boolean observesEndOfInput() {
+    return false;
+  }
+
   /** Returns how values may be folded between map and reduce. */
   default Aggregates getAggregates() {
     return Aggregates.NONE;

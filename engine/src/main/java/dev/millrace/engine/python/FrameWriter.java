@@ -52,12 +52,15 @@ final class FrameWriter {
     var encoder = new RowEncoder(columns, context.getBadRecords().getMaxCount() > 0);
     return block -> {
       writeParametersOnce(block);
-      RowBatch batch = input.readBatch(projection);
+      RowBatch batch = encoder.getUnfinishedBatch();
+      if (batch == null) {
+        batch = input.readBatch(projection);
+        context.addInputRecords(batch == null ? 0 : batch.getRowCount());
+      }
       if (batch != null) {
         addPaths(batch.getUri());
         addPart(encoder.encodeBatch(batch));
         writeFrame(FrameType.COLUMNS, block);
-        context.addInputRecords(batch.getRowCount());
       }
     };
   }

@@ -16,11 +16,16 @@ final class RowEncoder {
   /** Marks a blank row of a job without types. It is a record unless {@code map} raises. */
   private static final Boolean BLANK_ROW = false;
 
+  /** The rows of a batch may share one long value, which each of them repeats in a pickle. */
+  private static final int MAX_PICKLE_BYTES = 256 << 10;
+
   private final List<Field> fields;
   private final List<String> names;
   private final boolean includesStoredText;
   private final boolean isUntyped;
   private final PickleWriter pickle = new PickleWriter();
+  private @Nullable RowBatch unfinishedBatch;
+  private int nextRow;
 
   /**
    * @param includesStoredText whether every row carries its text, to be saved if map rejects it
@@ -32,10 +37,17 @@ final class RowEncoder {
     isUntyped = fields.stream().allMatch(field -> field.kind() == Field.Kind.ANY);
   }
 
-  /** Returns the pickle, which is valid until the next call. */
+  /** Returns the batch that the next {@link #encodeBatch} must continue, if there is one. */
+  @Nullable RowBatch getUnfinishedBatch() {
+    return unfinishedBatch;
+  }
+
+  /** Returns the pickle of the batch's next rows, which is valid until the next call. */
   ByteBlock encodeBatch(RowBatch batch) {
     pickle.startList(names);
-    for (int row = 0; row < batch.getRowCount(); row++) {
+    int row = unfinishedBatch == null ? 0 : nextRow;
+    int maxLength = pickle.getLength() + MAX_PICKLE_BYTES;
+    for (; row < batch.getRowCount() && pickle.getLength() < maxLength; row++) {
       pickle.writeLong(batch.getOffset(row));
       int rowStart = pickle.getLength();
       try {
@@ -51,6 +63,8 @@ final class RowEncoder {
         pickle.writeValue(String.valueOf(exception.getMessage()));
       }
     }
+    nextRow = row;
+    unfinishedBatch = row < batch.getRowCount() ? batch : null;
     return pickle.finishList();
   }
 

@@ -39,7 +39,8 @@ final class KeyRanges {
     long[] sorted = sampleRanks.clone();
     new RadixSorter().sortRange(sorted, 0, sorted.length, 0, Long.SIZE - 1);
     lowerBounds = new long[rangeCount];
-    Arrays.setAll(lowerBounds, rangeIndex -> sorted[rangeIndex * sorted.length / rangeCount]);
+    Arrays.setAll(
+        lowerBounds, rangeIndex -> sorted[(int) ((long) rangeIndex * sorted.length / rangeCount)]);
   }
 
   /** Stores the range index of each sampled entry in {@code rangeIndexes}, which holds zeros. */

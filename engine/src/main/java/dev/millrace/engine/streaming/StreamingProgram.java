@@ -63,6 +63,11 @@ public final class StreamingProgram implements JobProgram {
   }
 
   @Override
+  public boolean observesEndOfInput() {
+    return true;
+  }
+
+  @Override
   public boolean hasCombiner() {
     return settings.combiner() != null;
   }

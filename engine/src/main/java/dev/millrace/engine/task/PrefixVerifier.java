@@ -2,22 +2,19 @@ package dev.millrace.engine.task;
 
 import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.merge.SpillSet;
-import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.RecordSink;
-import dev.millrace.engine.program.ResultBlock;
 import dev.millrace.engine.program.ResultSink;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.scratch.ScratchSpace;
 import dev.millrace.engine.sort.RecordCollector;
-import dev.millrace.engine.table.Projection;
-import dev.millrace.engine.table.RowBatch;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.zip.CRC32C;
@@ -32,7 +29,11 @@ final class PrefixVerifier {
   /** A prefix may hold a single key, on which two runs of a random reducer often agree. */
   private static final int MIN_COMPARED_ROW_COUNT = 32;
 
-  static final long MAX_REPETITION_NANOS = 50_000_000;
+  /** Repetitions that would take longer are left to a second attempt of the whole task. */
+  private static final long MAX_REPETITION_NANOS = 1_000_000_000;
+
+  /** The fastest of at least this many repetitions predicts that time, so one pause does not. */
+  private static final int MIN_TIMED_REPETITION_COUNT = 2;
 
   private final TaskDefinition definition;
   private final TaskContext taskContext;
@@ -66,30 +67,38 @@ final class PrefixVerifier {
   }
 
   void verifyMap(Supplier<SplitInput> inputFactory, TaskResources resources) {
+    JobProgram program = definition.program();
+    var prefix = new MapPrefix(program.observesEndOfInput());
     compareRuns(
-        definition.partitionCount() == 0 ? 0 : definition.program().getAggregates().getLaneCount(),
+        definition.partitionCount() == 0 ? 0 : program.getAggregates().getLaneCount(),
         /* minRecordCount= */ 1,
         (context, digest) -> {
-          try (SplitInput input = inputFactory.get()) {
+          try (SplitInput split = inputFactory.get()) {
+            InputSource input = prefix.limitInput(split);
             if (definition.partitionCount() == 0) {
-              definition.program().mapToRows(context, new FirstBlock(input), createRowSink(digest));
-            } else if (definition.program().hasCombiner()) {
-              mapAndCombine(context, new FirstBlock(input), resources, digest);
+              RowSink rows = selectRowSink(prefix.limitRecords(digest), prefix.limitRows(digest));
+              prefix.runTrial(() -> program.mapToRows(context, input, rows));
+            } else if (program.hasCombiner()) {
+              mapAndCombine(context, input, prefix, resources, digest);
             } else {
-              definition.program().map(context, new FirstBlock(input), digest);
+              prefix.runTrial(() -> program.map(context, input, prefix.limitRecords(digest)));
             }
           }
         });
   }
 
   private void mapAndCombine(
-      TaskContext context, InputSource input, TaskResources resources, RecordSink output) {
+      TaskContext context,
+      InputSource input,
+      MapPrefix prefix,
+      TaskResources resources,
+      RecordSink output) {
     JobProgram program = definition.program();
     var scratch = new ScratchSpace(context, resources.scratchLimitBytes());
     var spills = new SpillSet(resources.memory(), scratch, definition.encoding());
     try (var collector =
         new RecordCollector(context, resources.memory(), spills, program.getAggregates())) {
-      program.map(context, input, collector);
+      prefix.runTrial(() -> program.map(context, input, prefix.limitRecords(collector)));
       program.combine(context, collector.sortRecords(), output);
     }
   }
@@ -109,40 +118,58 @@ final class PrefixVerifier {
           program.reduce(
               context,
               prefix.openCompleteGroups(groupLength, progressListener),
-              createRowSink(digest));
+              selectRowSink(digest, digest));
         });
   }
 
-  /** Repeats the trial until {@code minRecordCount} records have matched, or time has run out. */
   private void compareRuns(
       int laneCount, int minRecordCount, BiConsumer<TaskContext, OutputDigest> trial) {
-    var first = new OutputDigest(laneCount);
     try {
-      trial.accept(createTrialContext("first-trial"), first);
-      if (first.recordCount > 0) {
-        LockSupport.parkNanos(1_000_000); // Output that depends on the millisecond must differ.
-        long startNanos = System.nanoTime();
-        int repetitionCount = 0;
-        boolean isEqual;
-        do {
-          var repeated = new OutputDigest(laneCount);
-          repetitionCount++;
-          trial.accept(createTrialContext("trial-" + repetitionCount), repeated);
-          isEqual = first.matches(repeated);
-        } while (isEqual
-            && repetitionCount * first.recordCount < minRecordCount
-            && System.nanoTime() - startNanos < MAX_REPETITION_NANOS);
-        comparison = isEqual ? PrefixComparison.EQUAL : PrefixComparison.DIFFERENT;
-      }
+      comparison = repeatTrial(minRecordCount, index -> runTrial(index, laneCount, trial));
     } catch (TaskFailure e) {
+      taskContext.checkCancelled();
       // The real run reports the program's errors, unless only the missing input caused them.
-      if (e.getKind() != TaskFailure.Kind.USER_CODE
-          && e.getKind() != TaskFailure.Kind.INVALID_JOB) {
-        throw e;
+      switch (e.getKind()) {
+        case USER_CODE, INVALID_JOB, MEMORY_LIMIT, CANCELLED -> {}
+        default -> throw e;
       }
     } finally {
       trialContext = null;
     }
+  }
+
+  /** Returns {@code EQUAL} only after {@code minRecordCount} records have matched. */
+  private static PrefixComparison repeatTrial(int minRecordCount, IntFunction<OutputDigest> trial) {
+    OutputDigest first = trial.apply(0);
+    if (first.recordCount == 0) {
+      return PrefixComparison.INCONCLUSIVE;
+    }
+    LockSupport.parkNanos(1_000_000); // Output that depends on the millisecond must differ.
+    long repetitionCount = Math.ceilDiv(minRecordCount, first.recordCount);
+    long fastestNanos = Long.MAX_VALUE;
+    for (int index = 1; index <= repetitionCount; index++) {
+      long startNanos = System.nanoTime();
+      if (!first.matches(trial.apply(index))) {
+        return PrefixComparison.DIFFERENT;
+      }
+      fastestNanos = Math.min(fastestNanos, System.nanoTime() - startNanos);
+      if (index >= MIN_TIMED_REPETITION_COUNT
+          && (repetitionCount - index) * fastestNanos > MAX_REPETITION_NANOS) {
+        return PrefixComparison.INCONCLUSIVE;
+      }
+    }
+    return PrefixComparison.EQUAL;
+  }
+
+  private OutputDigest runTrial(
+      int index, int laneCount, BiConsumer<TaskContext, OutputDigest> trial) {
+    var digest = new OutputDigest(laneCount);
+    TaskContext context = createTrialContext("trial-" + index);
+    try (TrialTimeout _ =
+        definition.program().observesEndOfInput() ? new TrialTimeout(context) : null) {
+      trial.accept(context, digest);
+    }
+    return digest;
   }
 
   private TaskContext createTrialContext(String directoryName) {
@@ -151,7 +178,7 @@ final class PrefixVerifier {
             definition.taskIndex(),
             definition.partitionCount(),
             taskContext.getScratchDirectory().resolve(directoryName),
-            Long.MAX_VALUE,
+            taskContext.getBadRecords().getMaxCount(),
             (_, _, _, _) -> {});
     context.setStage(taskContext.getStage(), taskContext.getStorage());
     trialContext = context;
@@ -159,8 +186,8 @@ final class PrefixVerifier {
     return context;
   }
 
-  private RowSink createRowSink(OutputDigest digest) {
-    return taskContext.getStage().keepsResult() ? new ResultSink(digest, null) : digest;
+  private RowSink selectRowSink(RecordSink records, RowSink rows) {
+    return taskContext.getStage().keepsResult() ? new ResultSink(records, null) : rows;
   }
 
   private static final class OutputDigest implements RecordSink, RowSink {
@@ -201,31 +228,6 @@ final class PrefixVerifier {
       return recordCount == other.recordCount
           && laneHash == other.laneHash
           && checksum.getValue() == other.checksum.getValue();
-    }
-  }
-
-  /** Ends a split after its first chunk, batch or block. */
-  private static final class FirstBlock implements InputSource {
-    private final InputSource source;
-    private int readCount;
-
-    private FirstBlock(InputSource source) {
-      this.source = source;
-    }
-
-    @Override
-    public @Nullable InputChunk readChunk() {
-      return readCount++ == 0 ? source.readChunk() : null;
-    }
-
-    @Override
-    public @Nullable RowBatch readBatch(Projection projection) {
-      return readCount++ == 0 ? source.readBatch(projection) : null;
-    }
-
-    @Override
-    public @Nullable ResultBlock readResults() {
-      return readCount++ == 0 ? source.readResults() : null;
     }
   }
 }

@@ -33,4 +33,27 @@ class SharedRunStoreTest {
     assertThatNoException().isThrownBy(runs::addFullBatch);
     assertThat(memory.getReservedBytes()).isZero();
   }
+
+  @Test
+  void reservesTheCursorsOfShortCompressedRunsAsTheyArrive(@TempDir Path directory) {
+    var memory = new TaskMemory(24 << 20);
+    var scratch = new ScratchSpace(new TaskContext(0, 1, directory), Long.MAX_VALUE);
+    int blockBytes = 32 << 10;
+    int runCount = 400;
+    var summary = new SegmentSummary(100, 40_000, 0, ShuffleTotals.ZERO, blockBytes);
+    try (var runs =
+        new SharedRunStore(memory, scratch, SegmentEncoding.LOOPBACK, new PartitionRange(0, 1))) {
+      for (int mapIndex = 0; mapIndex < runCount; mapIndex++) {
+        runs.enqueueRun(
+            MemoryRun.ofArray(
+                new SegmentIdentity(mapIndex, 0),
+                summary,
+                new byte[100 + TaskMemory.PADDING_BYTES]));
+        runs.addFullBatch();
+      }
+
+      assertThat(memory.getReservedBytes() + memory.getMergeBudgetBytes())
+          .isGreaterThanOrEqualTo((long) runCount * blockBytes);
+    }
+  }
 }

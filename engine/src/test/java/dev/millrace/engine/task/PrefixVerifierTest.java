@@ -1,8 +1,8 @@
 package dev.millrace.engine.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.RecordSink;
@@ -10,17 +10,27 @@ import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.task.ScriptedProgram.Emitted;
+import dev.millrace.storage.InputFile;
+import dev.millrace.storage.InputManifest;
+import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.StoragePath;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PrefixVerifierTest {
   private TaskFixture fixture;
@@ -109,17 +119,18 @@ class PrefixVerifierTest {
     }
   }
 
-  @Test
-  void oneRowThatAgreesByChanceDoesNotVerifyAReducer() throws IOException {
-    List<Long> runEndNanos = new ArrayList<>();
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  void oneRowThatAgreesByChanceDoesNotVerifyAReducer(int pauseMillis) throws IOException {
+    var runCount = new AtomicInteger();
     var program =
         new ScriptedProgram(List.of(createRecords(1_000, 100))) {
           @Override
           public void reduce(TaskContext context, SortedRecords input, RowSink output) {
             super.reduce(context, input, output);
-            byte[] row = toBytes(runEndNanos.size() < 2 ? "same\n" : "other\n");
+            byte[] row = toBytes(runCount.getAndIncrement() < 2 ? "same\n" : "other\n");
             output.writeRows(row, 0, row.length, 1);
-            runEndNanos.add(System.nanoTime());
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(pauseMillis));
           }
         };
     byte[] segment = fixture.runMap(program, 0).readSegment(0);
@@ -127,12 +138,89 @@ class PrefixVerifierTest {
     TaskFixture.SingleReduce reduce = fixture.createReduce(program, 0, 1);
     TaskFixture.deliverSegment(reduce, 0, segment);
 
-    PrefixComparison comparison = reduce.run().prefixComparison();
+    assertThat(reduce.run().prefixComparison()).isEqualTo(PrefixComparison.DIFFERENT);
+  }
 
-    assumeTrue(
-        runEndNanos.get(2) - runEndNanos.get(0) < PrefixVerifier.MAX_REPETITION_NANOS,
-        "a pause used up the time for repetitions");
-    assertThat(comparison).isEqualTo(PrefixComparison.DIFFERENT);
+  @Test
+  void aTrialHasTheBadRecordLimitOfItsTask() {
+    List<Long> limits = new ArrayList<>();
+    var program =
+        new ScriptedProgram(List.of(createRecords(1, 1))) {
+          @Override
+          public void map(TaskContext context, InputSource input, RecordSink output) {
+            limits.add(context.getBadRecords().getMaxCount());
+            super.map(context, input, output);
+          }
+        };
+    fixture.verifiesPrefix = true;
+
+    fixture.runMap(program, 0);
+
+    assertThat(limits).containsExactly(0L, 0L, 0L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false, EQUAL", "1, true, DIFFERENT", "0, false, INCONCLUSIVE"})
+  void aMapThatObservesTheEndOfItsInputSeesOnlyTheEndOfItsSplit(
+      int recordsPerChunk, boolean writesTime, PrefixComparison expected) throws IOException {
+    Path file = Files.writeString(fixture.directory.resolve("input"), "line\n".repeat(1 << 20));
+    List<Long> endOffsets = new ArrayList<>();
+    var program =
+        new ScriptedProgram(List.of(createRecords(recordsPerChunk, 1))) {
+          @Override
+          public boolean observesEndOfInput() {
+            return true;
+          }
+
+          @Override
+          public void map(TaskContext context, InputSource input, RecordSink output) {
+            long byteCount = 0;
+            for (InputChunk chunk = input.readChunk(); chunk != null; chunk = input.readChunk()) {
+              byteCount += chunk.end() - chunk.start();
+              super.map(context, input, output);
+              writeTimeIf(writesTime, output);
+            }
+            endOffsets.add(byteCount);
+          }
+        };
+    InputFile pinned =
+        InputManifest.pinInputs(fixture.storage, List.of(StoragePath.of(file))).files().getFirst();
+    fixture.split = new InputSplit(List.of(new InputSplit.Range(pinned, 0, pinned.length())));
+    fixture.verifiesPrefix = true;
+
+    TaskResult result = fixture.createMap(program, 0, fixture.directory.resolve("map")).run();
+
+    assertThat(endOffsets).containsExactly(Files.size(file));
+    assertThat(result.prefixComparison()).isEqualTo(expected);
+  }
+
+  @Test
+  @Timeout(60)
+  void aReducerThatWaitsForItsLastKeyIsLeftToASecondAttempt() throws IOException {
+    var program =
+        new ScriptedProgram(List.of(createRecords(1_000, 1))) {
+          @Override
+          public boolean observesEndOfInput() {
+            return true;
+          }
+
+          @Override
+          public void reduce(TaskContext context, SortedRecords input, RowSink output) {
+            reducedGroups.clear();
+            super.reduce(context, input, output);
+            while (reducedGroups.size() < 1_000 && !Thread.currentThread().isInterrupted()) {
+              context.checkCancelled();
+              LockSupport.parkNanos(1_000_000);
+            }
+          }
+        };
+    byte[] segment = fixture.runMap(program, 0).readSegment(0);
+    fixture.verifiesPrefix = true;
+    TaskFixture.SingleReduce reduce = fixture.createReduce(program, 0, 1);
+    TaskFixture.deliverSegment(reduce, 0, segment);
+
+    assertThat(reduce.run().prefixComparison()).isEqualTo(PrefixComparison.INCONCLUSIVE);
+    assertThat(program.reducedGroups).hasSize(1_000);
   }
 
   private static void writeTimeIf(boolean condition, RecordSink output) {

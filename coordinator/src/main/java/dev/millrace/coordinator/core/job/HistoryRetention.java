@@ -1,15 +1,10 @@
 package dev.millrace.coordinator.core.job;
 
-import dev.millrace.coordinator.core.state.HeapEstimates;
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.Collection;
-import static java.util.Objects.requireNonNull;
-
 import dev.millrace.coordinator.core.event.Command;
 import dev.millrace.coordinator.core.graph.Timeline;
 import dev.millrace.coordinator.core.scheduling.Scheduler;
 import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.coordinator.core.state.HeapEstimates;
 import dev.millrace.coordinator.core.state.JobHistory;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.status.JobActivity;
@@ -18,15 +13,18 @@ import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobEvicted;
 import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.log.LogRecord;
-import dev.millrace.protocol.log.PartitionSummary;
 import dev.millrace.protocol.log.ReportTrimmed;
 import dev.millrace.protocol.message.JobKey;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps what only this leader knows of ended jobs, and bounds the history. */
@@ -127,7 +125,8 @@ final class HistoryRetention {
   private void trimLargeReports() {
     List<JobEnded> runs = addEarlierCommits(history.getJobsById().values());
     for (JobEnded run : runs.subList(0, runs.size() - 1)) {
-      if (history.getHeapBytes() > config.getMaxHistoryBytes() && countFiles(run) >= MIN_TRIMMED_FILES) {
+      if (history.getHeapBytes() > config.getMaxHistoryBytes()
+          && countFiles(run) >= MIN_TRIMMED_FILES) {
         trimReport(run);
       }
     }
@@ -153,9 +152,11 @@ final class HistoryRetention {
   private void trimSmallReports() {
     List<JobEnded> runs = addEarlierCommits(listOlderJobs(MIN_HISTORY_JOBS));
     long latestBytes =
-        history.getHeapBytes() - runs.stream().mapToLong(HeapEstimates::estimateEndedJobBytes).sum();
+        history.getHeapBytes()
+            - runs.stream().mapToLong(HeapEstimates::estimateEndedJobBytes).sum();
     for (JobEnded run : runs) {
-      if (history.getHeapBytes() - latestBytes > config.getMaxHistoryBytes() && countFiles(run) > 0) {
+      if (history.getHeapBytes() - latestBytes > config.getMaxHistoryBytes()
+          && countFiles(run) > 0) {
         trimReport(run);
       }
     }
@@ -177,12 +178,15 @@ final class HistoryRetention {
   /** Includes the earlier commit of the job's ID, which is evicted with it. */
   private long estimateStatusBytes(JobEnded job) {
     JobEnded earlier = history.findEarlierCommit(job.getSubmission().getRequest().getJobId());
-    return HeapEstimates.estimateStatusBytes(job) + (earlier == null ? 0 : HeapEstimates.estimateStatusBytes(earlier));
+    return HeapEstimates.estimateStatusBytes(job)
+        + (earlier == null ? 0 : HeapEstimates.estimateStatusBytes(earlier));
   }
 
   private static int countFiles(JobEnded run) {
     return run.getInputFilesCount()
-        + run.getPartitionsList().stream().mapToInt(partition -> Math.max(1, partition.getOutputsCount())).sum();
+        + run.getPartitionsList().stream()
+            .mapToInt(partition -> Math.max(1, partition.getOutputsCount()))
+            .sum();
   }
 
   private void trimReport(JobEnded run) {
@@ -190,7 +194,9 @@ final class HistoryRetention {
     outbox.appendRecord(
         LogRecord.newBuilder()
             .setReportTrimmed(
-                ReportTrimmed.newBuilder().setJobId(jobId).setIsEarlierCommit(run.equals(history.findEarlierCommit(jobId)))));
+                ReportTrimmed.newBuilder()
+                    .setJobId(jobId)
+                    .setIsEarlierCommit(Objects.equals(run, history.findEarlierCommit(jobId)))));
   }
 
   private void retainTimeline(String jobId, StageTimeline stage) {

@@ -41,7 +41,7 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
   }
 
   static final String STARTED = "started";
-private static final long STAGE_POLL_MILLIS = 500;
+  private static final long STAGE_POLL_MILLIS = 500;
   private static final String RESTART_WARNING =
       "The job was restarted after an upgrade, so that its output comes from tasks of one release.";
 
@@ -393,10 +393,11 @@ private static final long STAGE_POLL_MILLIS = 500;
   private void finishStage() {
     if (plannedStage != null && !ended && !isVerifyingStages && !verifier.mayHaveCommitted()) {
       if (endListener.tryDeferStage(this, plannedStage)) {
-clock.scheduleTimer(STAGE_POLL_MILLIS, this::finishStage);
-} else {
-ended = true; endListener.onStageFinished(this, plannedStage);
-}
+        clock.scheduleTimer(STAGE_POLL_MILLIS, this::finishStage);
+      } else {
+        ended = true;
+        endListener.onStageFinished(this, plannedStage);
+      }
     }
   }
 }

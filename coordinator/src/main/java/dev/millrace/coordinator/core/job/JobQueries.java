@@ -268,9 +268,9 @@ public final class JobQueries {
           + " s";
     }
     if (registry.stages.isWaiting(driver.ledger.getKey())) {
-return "other jobs to end, because the coordinator's heap has no room for the next stage";
-}
-return isCommitting(driver) ? "the output to be published" : activity.waitingFor();
+      return "other jobs to end, because the coordinator's heap has no room for the next stage";
+    }
+    return isCommitting(driver) ? "the output to be published" : activity.waitingFor();
   }
 
   private static boolean isCommitting(JobDriver driver) {

@@ -1,13 +1,11 @@
 package dev.millrace.coordinator.core.job;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.millrace.coordinator.core.scheduling.Scheduler;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.DurableState;
-import dev.millrace.coordinator.core.state.HeapEstimates;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.JobMarker;
 import dev.millrace.coordinator.core.state.LogicalClock;
@@ -19,7 +17,6 @@ import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.message.JobKey;
-import dev.millrace.protocol.message.JobRequest;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -31,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and ends jobs. */
@@ -79,7 +77,7 @@ public final class JobRegistry implements JobDriver.EndListener {
     this.scheduler = scheduler;
     history = new HistoryRetention(config, state.getHistory(), outbox);
     stages = new StageAdmission(config, state);
-staging = new StagingCleaner(state, outbox, clock, dispatcher, history::evictJobs);
+    staging = new StagingCleaner(state, outbox, clock, dispatcher, history::evictJobs);
     listings = new InputListings(config, state, dispatcher, this);
   }
 
@@ -287,7 +285,7 @@ staging = new StagingCleaner(state, outbox, clock, dispatcher, history::evictJob
     }
     outbox.appendRecord(LogRecord.newBuilder().setJobRestarted(submission));
     driver.markReplaced();
-stages.removeJob(previous.getKey());
+    stages.removeJob(previous.getKey());
     scheduler.removeJob(previous.getKey());
     history.removeLedgers(previous.getId());
     outbox.logWarning("Job " + previous.getId() + " is restarted after " + cause.description);
@@ -312,13 +310,11 @@ stages.removeJob(previous.getKey());
         .clearCommitRound();
   }
 
-  
-
   @Override
   public void onJobEnded(JobDriver driver, @Nullable String failure) {
     JobLedger ledger = driver.ledger;
     listings.onJobEnded(ledger);
-stages.removeJob(ledger.getKey());
+    stages.removeJob(ledger.getKey());
     if (failure == null) {
       commitListener.accept(ledger);
     }
@@ -342,8 +338,8 @@ stages.removeJob(ledger.getKey());
     history.addLedger(
         ledger.getId(), driver.pipeline.findStageName(), scheduler.removeJob(ledger.getKey()));
     endingJobs.add(ledger);
-outbox.runWhenDurable(() -> endingJobs.remove(ledger));
-outbox.runWhenDurable(() -> reportEnd(ledger.getId(), failure));
+    outbox.runWhenDurable(() -> endingJobs.remove(ledger));
+    outbox.runWhenDurable(() -> reportEnd(ledger.getId(), failure));
     staging.deleteStaging(submission, driver.storage);
   }
 

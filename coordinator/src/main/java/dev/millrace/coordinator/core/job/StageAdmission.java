@@ -1,11 +1,11 @@
 package dev.millrace.coordinator.core.job;
 
-import dev.millrace.protocol.log.JobPlan;
-import dev.millrace.protocol.message.JobKey;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.state.HeapEstimates;
 import dev.millrace.coordinator.core.state.JobLedger;
+import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.protocol.message.JobKey;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,10 +62,10 @@ final class StageAdmission {
   }
 
   static long countTasks(JobPlan plan) {
-return (long) plan.getSplitsCount() + plan.getReducerCount();
-}
+    return (long) plan.getSplitsCount() + plan.getReducerCount();
+  }
 
-private boolean canContinue(JobLedger job) {
+  private boolean canContinue(JobLedger job) {
     JobPlan plan = waitingPlans.get(job.getKey());
     return plan == null || canStart(job, plan);
   }
@@ -88,6 +88,8 @@ private boolean canContinue(JobLedger job) {
   }
 
   private List<JobLedger> listOtherJobs(JobLedger job) {
-    return state.getActiveJobs().stream().filter(other -> !other.getKey().equals(job.getKey())).toList();
+    return state.getActiveJobs().stream()
+        .filter(other -> !other.getKey().equals(job.getKey()))
+        .toList();
   }
 }

@@ -23,11 +23,13 @@ public final class HeapEstimates {
   /** Leaves out the state of the tasks, whose number has a limit of its own. */
   public static long estimateActiveJobBytes(JobRequest request, JobPlan plan) {
     return PARSED_SIZE_FACTOR * request.getSerializedSize()
-        + estimateEntryBytes(request) + PLAN_SIZE_FACTOR * plan.getSerializedSize();
+        + estimateEntryBytes(request)
+        + PLAN_SIZE_FACTOR * plan.getSerializedSize();
   }
 
   public static long estimateEndedJobBytes(JobEnded job) {
-    return PARSED_SIZE_FACTOR * job.getSerializedSize() + estimateEntryBytes(job.getSubmission().getRequest());
+    return PARSED_SIZE_FACTOR * job.getSerializedSize()
+        + estimateEntryBytes(job.getSubmission().getRequest());
   }
 
   /** Returns what remains of {@link #estimateEndedJobBytes} without the report's lists of files. */
@@ -36,6 +38,9 @@ public final class HeapEstimates {
   }
 
   private static long estimateEntryBytes(JobRequest request) {
-    return REQUEST_ENTRY_BYTES * (request.getInputUrisCount() + request.getProgram().getParametersCount() + request.getProgram().getSettingsCount());
+    return REQUEST_ENTRY_BYTES
+        * (request.getInputUrisCount()
+            + request.getProgram().getParametersCount()
+            + request.getProgram().getSettingsCount());
   }
 }

@@ -1,16 +1,16 @@
 package dev.millrace.coordinator.core.state;
 
-import dev.millrace.protocol.log.ReportTrimmed;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobEvicted;
 import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.log.ReportTrimmed;
 import dev.millrace.protocol.log.StagingDeleted;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;

@@ -53,9 +53,9 @@ public final class ModelJob {
   public String inputName;
 
   /** Makes the job the first stage of a pipeline. The test plans the later ones. */
-public List<String> stageNames = List.of();
+  public List<String> stageNames = List.of();
 
-public int splitsPerFile = 1;
+  public int splitsPerFile = 1;
   public int blocksPerSplit = 1;
 
   /** The replicas of each block, by its index in the whole input. */
@@ -130,6 +130,6 @@ public int splitsPerFile = 1;
           .setRack(hostRacks.apply(host));
     }
     stageNames.forEach(name -> plan.getPipelineBuilder().addStageNames(name));
-return plan.build();
+    return plan.build();
   }
 }
