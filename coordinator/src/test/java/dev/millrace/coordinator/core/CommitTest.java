@@ -369,6 +369,20 @@ class CommitTest {
   }
 
   @Test
+  void resultsOfTwoRuntimeVersionsNeverCommit() {
+    job.outcomeEditor =
+        (_, ended) ->
+            ended
+                .getResultBuilder()
+                .addRuntimeVersions(
+                    ended.getAttempt().getTaskIndex() == 0 ? "Python 3.11" : "Python 3.12");
+    cluster.submitJob(job);
+
+    assertThat(cluster.awaitEnd(job).summary().failure()).contains("Python 3.11 and Python 3.12");
+    assertThat(listOperations(AssembleOutput.class)).isEmpty();
+  }
+
+  @Test
   void aPartialSumOfACounterMayOverflow() {
     ModelJob balanced = new ModelJob("balanced", 3, 2);
     balanced.outcomeEditor =

@@ -21,4 +21,9 @@ public interface ProgramUsage {
   default List<String> listUnreadParameters() {
     return List.of();
   }
+
+  /** Names each release of Java or Python that has run the program. */
+  default List<String> listRuntimeVersions() {
+    return List.of("Java " + Runtime.version().feature());
+  }
 }

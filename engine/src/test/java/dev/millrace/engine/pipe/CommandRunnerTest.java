@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -183,6 +184,13 @@ class CommandRunnerTest {
     remainingLineCount = 0;
     runCommand(command.formatted("echo reporter:counter:g,n,1 >&2"));
     assertThat(context.getCounters().getTotals()).isEqualTo(Map.of("g.n", 1L));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "streaming-subshell-failure-ignored", message = "to raise a throwable")
+  void failureEarlyInAPipelineInsideAConditionalStageFails() {
+    assertThatThrownBy(() -> runCommand("if true; then sh -c 'cat; exit 3' | cat; fi | cat"))
+        .hasMessageContaining("status 3");
   }
 
   @Test

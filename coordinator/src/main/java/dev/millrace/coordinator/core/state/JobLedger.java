@@ -160,6 +160,11 @@ public final class JobLedger {
           + MAX_OUTPUT_FILES
           + " files; use fewer reducers, or partition by columns with fewer values";
     }
+    if (totals.getRuntimeVersions().size() > 1) {
+      return "The job's tasks ran on "
+          + String.join(" and ", totals.getRuntimeVersions())
+          + ", whose results can differ; use one release on all workers";
+    }
     if (rowShapeCheck.getFailure() != null) {
       return rowShapeCheck.getFailure();
     }

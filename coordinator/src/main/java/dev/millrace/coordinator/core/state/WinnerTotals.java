@@ -12,6 +12,7 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Running sums over a job's winners. Each is unbounded or wraps, so removing a winner is exact. */
@@ -34,6 +35,7 @@ final class WinnerTotals {
   private final Map<String, Sum> counters = new TreeMap<>();
   private final Map<String, Sum> phaseNanos = new TreeMap<>();
   private final Map<String, Sum> unreadParameters = new TreeMap<>();
+  private final Map<String, Sum> runtimeVersions = new TreeMap<>();
   private final Map<String, Sum> skippedLines = new TreeMap<>();
 
   /** For each column, the number of maps that found it. */
@@ -86,6 +88,10 @@ final class WinnerTotals {
         .filter(entry -> entry.getValue().isOverflowed())
         .map(Map.Entry::getKey)
         .findFirst();
+  }
+
+  Set<String> getRuntimeVersions() {
+    return runtimeVersions.keySet();
   }
 
   /** Returns the parameters that each of the job's {@code taskCount} tasks has left unread. */
@@ -154,6 +160,7 @@ final class WinnerTotals {
     result
         .getUnreadParametersList()
         .forEach(name -> accumulateSum(unreadParameters, name, 1, sign));
+    result.getRuntimeVersionsList().forEach(name -> accumulateSum(runtimeVersions, name, 1, sign));
     String prefix = isMap ? "map." : "reduce.";
     result
         .getPhaseNanosMap()
