@@ -116,6 +116,25 @@ class ScenarioIT extends OwnClusterTestBase {
     assertPromisesHold();
   }
 
+  /** One wave fetches all partitions, so the worker may complete or abandon its merge. */
+  @ParameterizedTest
+  @EnumSource(names = {"LIST_VALUES", "SUM"})
+  void s1WorkerDiesWhileItsMergeRacesTheFetches(JobKind kind) throws IOException {
+    startCluster(ClusterSpec.ofWorkers(2, 2));
+    Gate<Execution> laterReducers =
+        workload
+            .getTaskGates()
+            .holdAll(task -> task.isAt(Point.REDUCE_START) && task.taskIndex() >= 20);
+    JobRun run = startJob(kind, 300, 128);
+    laterReducers.awaitArrivals(2);
+
+    cluster.getWorkers().getFirst().destroy();
+    laterReducers.open();
+
+    run.awaitEnd().requireSuccess();
+    assertPromisesHold();
+  }
+
   @Test
   void s1FortyMapsBehindABlockedShufflePortAreRerun() throws IOException {
     startCluster(ClusterSpec.ofSlots(List.of(1, 2, 2, 2)));

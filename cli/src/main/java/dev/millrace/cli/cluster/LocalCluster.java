@@ -1,5 +1,6 @@
 package dev.millrace.cli.cluster;
 
+import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.cli.client.ApiClient;
 import dev.millrace.cli.client.RequestRefusedException;
 import dev.millrace.cli.support.CommandException;
@@ -60,7 +61,7 @@ final class LocalCluster {
         startDeadCoordinators();
         waitForLeader();
       } catch (CommandException | UncheckedIOException e) {
-        System.err.println("Active jobs cannot be cancelled: " + e.getMessage());
+        abortDeletionIfLogExists(e);
       }
     }
   }
@@ -135,8 +136,37 @@ final class LocalCluster {
         } catch (RequestRefusedException e) {
           System.err.println("Job " + job.id() + " was not cancelled: " + e.getMessage());
         }
-        client.awaitJob(job.id(), CANCEL_TIMEOUT.toMillis());
+        if (!client.awaitJob(job.id(), CANCEL_TIMEOUT.toMillis()).summary().state().isTerminal()) {
+          throw new CommandException(ExitCode.FAILED, "job " + job.id() + " has not ended");
+        }
       }
+    }
+  }
+
+  /** Replaces nodes that may hang. The next leader completes an interrupted commit. */
+  private void cancelJobsAfterRestart(Set<StoragePath> outputParents) throws IOException {
+    try {
+      DetachedProcesses.killProcesses(findProcesses(directory.listNodes(spec, NodeRole.COORDINATOR)));
+      stopAllNodes();
+      startDeadCoordinators();
+      waitForLeader();
+      cancelActiveJobs(outputParents);
+    } catch (CommandException | UncheckedIOException e) {
+      abortDeletionIfLogExists(e);
+    }
+  }
+
+  /** Only the log can restore an output that an interrupted commit has moved from its path. */
+  private void abortDeletionIfLogExists(RuntimeException cause) throws IOException {
+    if (Files.exists(directory.getStateDirectory())
+        || spec.settings().containsKey(ConfigKeys.STATE_URI.name())
+        || !directory.listNodes(spec, NodeRole.NAMENODE).isEmpty()) {
+      stopAllNodes();
+      throw new CommandException(
+          ExitCode.FAILED,
+          "the cluster was stopped but not deleted, because its log may hold an unfinished commit. Repeat the command once a coordinator can end the active jobs, or delete "
+              + directory.path() + " yourself to abandon them. Cause: " + cause.getMessage(),
+          cause);
     }
   }
 
@@ -149,7 +179,8 @@ final class LocalCluster {
     try {
       cancelActiveJobs(outputParents);
     } catch (CommandException e) {
-      System.err.println("Active jobs were not cancelled: " + e.getMessage());
+      System.err.println("Restarting the coordinators to cancel active jobs: " + e.getMessage());
+      cancelJobsAfterRestart(outputParents);
     }
     List<ProcessHandle> coordinators =
         findProcesses(directory.listNodes(spec, NodeRole.COORDINATOR));

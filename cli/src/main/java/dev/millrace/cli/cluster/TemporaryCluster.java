@@ -21,7 +21,8 @@ public final class TemporaryCluster implements AutoCloseable {
   /** Takes the launcher and the directory. The launcher fails if its installation was deleted. */
   private static final String CLEAN_UP_SCRIPT =
       """
-      "$1" cluster stop --delete --dir "$2" || { kill -s KILL $(cat "$2"/nodes/*/pid); rm -rf "$2"; }
+      "$1" cluster stop --delete --dir "$2" || "$1" cluster stop --dir "$2" ||
+        { kill -s KILL $(cat "$2"/nodes/*/pid); rm -rf "$2"; }
       """;
 
   private final ClusterDirectory directory;
@@ -83,6 +84,9 @@ public final class TemporaryCluster implements AutoCloseable {
     }
     closed = true;
     try {
+      if (!stopped && cluster.hasDeadNode()) {
+        cluster.startCoordinatorsForCleanUp();
+      }
       cluster.deleteCluster();
       watchdog.close();
     } catch (IOException | CommandException e) {

@@ -88,7 +88,9 @@ final class CommandOptions {
 
   private SortOrder parseSortOrder() {
     try {
-      return SortOrder.parseOptions('\t', sortOptions);
+      SortOrder order = SortOrder.parseOptions('\t', sortOptions);
+      order.checkFields(keyFieldCount);
+      return order;
     } catch (IllegalArgumentException e) {
       throw new CommandException(
           ExitCode.USAGE, "invalid --sort '" + sortOptions + "': " + e.getMessage(), e);

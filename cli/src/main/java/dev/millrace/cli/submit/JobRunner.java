@@ -80,7 +80,7 @@ public final class JobRunner {
     try {
       status = client.getJob(jobId);
     } catch (CommandException e) {
-      throw createUnknownOutcomeException(jobId, e);
+      throw e.getExitCode() == ExitCode.USAGE ? e : createUnknownOutcomeException(jobId, e);
     }
     return followJob(status);
   }

@@ -1,5 +1,6 @@
 package dev.millrace.cli.run;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -153,5 +154,18 @@ class StreamingJobTest extends LocalRunFixture {
                 "--reducers=2",
                 "--sort=-k2,2"))
         .contains("--total-order");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-k1,1 -k2,2nr", "-k2", "-k1,2r"})
+  void sortFieldOutsideTheKeyIsRefused(String sort) throws IOException {
+    writeInput("a", "a\t1\na\t2\n");
+    assertThat(captureError(2, "--sort=" + sort)).contains("--key-fields 2");
+  }
+
+  @Test
+  void sortRangeWithoutFieldsIsRefused() throws IOException {
+    writeInput("a", "a\t1\na\t2\n");
+    assertThat(captureError(2, "--key-fields=2", "--sort=-k2,1nr")).contains("FIRST exceeds LAST");
   }
 }

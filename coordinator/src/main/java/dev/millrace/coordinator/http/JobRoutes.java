@@ -63,7 +63,7 @@ final class JobRoutes {
     long waitMillis = getWaitMillis(request);
     JobRequest job =
         SubmissionDecoder.decodeSubmission(
-            request.parseBody(JobSubmission.class), request.caller().user());
+            request.parseBody(JobSubmission.class), request.caller());
     JobStatus status = service.call(new Request.SubmitJob(request.caller(), job));
     return waitMillis == 0
         ? Reply.ofJson(status)

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.http;
 
+import dev.millrace.coordinator.core.event.Caller;
 import static dev.millrace.coordinator.http.ApiException.requireField;
 import static dev.millrace.coordinator.http.ApiException.requireRange;
 import static java.util.Objects.requireNonNullElse;
@@ -23,16 +24,17 @@ final class SubmissionDecoder {
 
   private SubmissionDecoder() {}
 
-  static JobRequest decodeSubmission(JobSubmission job, String user) {
+  static JobRequest decodeSubmission(JobSubmission job, Caller caller) {
+    int defaultPriority = caller.administrator() ? ApiLimits.DEFAULT_PRIORITY : Math.min(ApiLimits.DEFAULT_PRIORITY, caller.maxPriority());
     String id = requireField("id", job.id());
     JobRequest.Builder request =
         JobRequest.newBuilder()
             .setJobId(id)
             .setName(requireNonNullElse(job.name(), id))
-            .setUser(user)
+            .setUser(caller.user())
             .setProgram(decodeProgram(requireField("program", job.program())))
             .setOutputUri(requireAbsoluteUri("outputUri", job.outputUri()))
-            .setPriority(requireNonNullElse(job.priority(), ApiLimits.DEFAULT_PRIORITY))
+            .setPriority(requireNonNullElse(job.priority(), defaultPriority))
             .setBackupsEnabled(requireNonNullElse(job.backups(), true))
             .setRequestId(requireNonNullElse(job.requestId(), ""))
             .setOverwrite(

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core;
 
+import dev.millrace.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -149,6 +150,21 @@ class DiskBoundTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void aDiskThatTurnsSlowWhileReducersWriteIsLeft(int seed) {
+    ModelCluster slowed = runWithSlowOutputDisk(seed);
+
+    ModelWorker victim =
+        slowed.workers.stream()
+            .filter(worker -> worker.diskSlowdown > 1)
+            .findAny()
+            .orElseThrow();
+    // The writers replace the DataNode, so the leader may avoid no worker at all.
+    assertThat(slowed.writeTimeoutCount).isPositive();
+    assertThat(slowed.listAvoidances())
+        .allMatch(message -> message.contains(victim.id + ":"));
+  }
+
+  /** Also checks that the slow disk adds less than a quarter to the job. */
+  private static ModelCluster runWithSlowOutputDisk(int seed) {
     DiskBoundCluster seeded = new DiskBoundCluster(seed);
     ModelJob healthy = seeded.createFullShuffle("healthy", 80);
     ModelJob job = seeded.createFullShuffle("job", 80);
@@ -165,15 +181,14 @@ class DiskBoundTest {
                 attempt.kind() == TaskKind.REDUCE && attempt.reason() == AttemptReason.BACKUP)
         .isEmpty();
     assertThat(elapsedMillis).isLessThan(status.summary().elapsedMillis() * 5 / 4);
-    ModelWorker victim =
-        seeded.cluster.workers.stream()
-            .filter(worker -> worker.diskSlowdown > 1)
-            .findAny()
-            .orElseThrow();
-    // The writers replace the DataNode, so the leader may avoid no worker at all.
-    assertThat(seeded.cluster.writeTimeoutCount).isPositive();
-    assertThat(seeded.cluster.listAvoidances())
-        .allMatch(message -> message.contains(victim.id + ":"));
+    return seeded.cluster;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  @ExpectedFailure(bug = "slow-output-disk-not-suspect", message = "suspect workers")
+  void aDiskThatTurnsSlowWhileReducersWriteMakesItsWorkerSuspect(int seed) {
+    assertThat(runWithSlowOutputDisk(seed).sendRequest(new Request.GetMetrics()).suspectWorkers()).as("suspect workers").isOne();
   }
 
   @ParameterizedTest

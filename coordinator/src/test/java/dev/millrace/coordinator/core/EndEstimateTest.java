@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core;
 
+import dev.millrace.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -77,6 +78,13 @@ class EndEstimateTest {
                 assertThat(sample.estimatedEndEpochMillis())
                     .isCloseTo(
                         ended.endEpochMillis(), within(computeToleranceMillis(sample, ended))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cheap reducers", "skewed partition"})
+  @ExpectedFailure(bug = "first-run-estimate-inexact", message = "to be close to")
+  void everyEstimateOfAFirstRunWithUnusualReducersIsCloseToItsEnd(String shape) {
+    everyEstimateOfAFirstRunIsCloseToItsEnd(shape);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.core;
 
+import dev.millrace.testsupport.ExpectedFailure;
+import dev.millrace.protocol.message.AttemptId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.coordinator.core.event.Request;
@@ -244,6 +246,62 @@ class HostTest {
         .filteredOn(attempt -> attempt.reason() == AttemptReason.BACKUP)
         .extracting(AttemptView::workerId)
         .containsExactly("worker-1");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "placement-ignores-recent-faults", message = "Expected size: 20")
+  void mapsThatHaveLostAReplicaRunFirst() {
+    cluster.addWorkers(3, 1);
+    ModelJob large = new ModelJob("large", 200, 1);
+    large.blockHosts = index -> List.of("host-1", index % 10 == 0 ? "host-0" : "host-2");
+    cluster.submitJob(large);
+    cluster.runFor(1_500);
+    cluster.workers.getFirst().killProcess();
+    cluster.runFor(21_000);
+
+    assertThat(
+            cluster.startedAttempts.stream()
+                .map(AttemptId::getTaskIndex)
+                .filter(index -> index % 10 == 0)
+                .distinct())
+        .hasSize(20);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "placement-ignores-recent-faults", message = "to contain exactly")
+  void aMapWhoseOnlyReplicaIsBehindASlowLinkRunsOnThatHost() {
+    cluster.addWorkers(20, 2);
+    ModelWorker slowWorker = cluster.workers.getFirst();
+    slowWorker.linkSlowdown = 100;
+    job.segmentBytes = 1 << 20;
+    job.reduceCpuMillis = 30_000;
+    cluster.submitJob(job);
+    cluster.runFor(15_000);
+    assertThat(cluster.sendRequest(new Request.GetMetrics()).suspectWorkers()).isOne();
+
+    ModelJob later = new ModelJob("later", 20, 0);
+    later.blockHosts = index -> List.of("host-" + (19 - index));
+    cluster.runJob(later);
+    assertThat(cluster.getTimeline(later))
+        .filteredOn(attempt -> attempt.taskIndex() == 19)
+        .extracting(AttemptView::workerId)
+        .containsExactly(slowWorker.id);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "placement-ignores-recent-faults", message = "Expecting all elements")
+  void aRestartedWorkerHelpsWithALongStageButNotWithItsLastWave() {
+    cluster.addWorkers(20, 1);
+    ModelJob large = new ModelJob("large", 200, 0);
+    large.noise = 0.1;
+    ModelWorker victim = cluster.workers.getFirst();
+    victim.killProcess();
+    cluster.scheduleAction(3_500, () -> victim.restartProcess(false));
+    cluster.runJob(large);
+
+    assertThat(victim.receivedStarts)
+        .isNotEmpty()
+        .allMatch(start -> start.getAttempt().getTaskIndex() <= 180);
   }
 
   private List<ModelWorker> listUsedWorkers() {

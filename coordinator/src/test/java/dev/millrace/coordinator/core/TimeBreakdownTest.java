@@ -95,4 +95,24 @@ class TimeBreakdownTest {
               assertThat(worker.taskMillis()).isBetween(hasBackups ? 1_000L : 8_000L, 11_000L);
             });
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 2_500, 6_000})
+  void namesAWorkerThatWasPausedWithoutBackups(int pauseStartMillis) {
+    ModelJob job = new ModelJob("job", 48, 12);
+    job.reduceCpuMillis = 5_000;
+    job.request.setBackupsEnabled(false);
+    cluster.scheduleAction(pauseStartMillis, () -> cluster.workers.getFirst().paused = true);
+    cluster.scheduleAction(pauseStartMillis + 7_000, () -> cluster.workers.getFirst().paused = false);
+
+    assertThat(cluster.runJob(job).time().workers())
+        .singleElement()
+        .satisfies(
+            worker -> {
+              assertThat(worker.workerId()).isEqualTo("worker-0");
+              assertThat(worker.lost()).isFalse();
+              assertThat(worker.taskMillis()).isCloseTo(7_000, within(500L));
+            });
+    assertThat(cluster.runJob(new ModelJob("later", 48, 12)).time().workers()).isEmpty();
+  }
 }

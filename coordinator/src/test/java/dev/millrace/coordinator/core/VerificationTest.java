@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core;
 
+import dev.millrace.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.coordinator.core.event.StorageOperation;
@@ -91,9 +92,15 @@ class VerificationTest {
 
     JobStatus status = cluster.runJob(createJob(mapCount, reducerCount, VerifyMode.VERIFY_SAMPLE));
 
-    assertThat(status.summary().elapsedMillis()).isLessThanOrEqualTo(unverifiedMillis * 102 / 100);
+    assertThat(status.summary().elapsedMillis()).as("elapsed time with verification").isLessThanOrEqualTo(unverifiedMillis * 102 / 100);
     assertThat(status.attempts().verifications()).isLessThanOrEqualTo(2L + mapCount / 100);
     assertThat(status.attempts().backups()).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sample-adds-reduce-wave", message = "elapsed time with verification")
+  void theSampleDelaysNothingAfterAShortWaveOfMaps() {
+    theSampleDelaysNothingWithSmallPartitions(61, 8);
   }
 
   /** Small tasks in an idle slot, full waves of large tasks, and a long stage. */

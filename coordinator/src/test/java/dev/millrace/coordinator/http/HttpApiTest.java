@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.http;
 
+import dev.millrace.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -271,6 +272,25 @@ class HttpApiTest {
       assertThat(standby.sendAsAdmin("GET", "/metrics", null).body())
           .contains("millrace_leader 0")
           .doesNotContain("millrace_jobs");
+    }
+  }
+
+  @Test
+  void limitsDefaultPriorityToThatOfTheToken() throws Exception {
+    Result result = api.sendRequest(issueToken("ana", 2).token(), "POST", JOBS, api.createSubmission("low"));
+
+    assertThat(result.status()).as(result.body()).isEqualTo(200);
+    assertThat(result.parseBody(JobStatus.class).summary().priority()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "cli-malformed-uri-gets-html", message = "text/html")
+  void refusesMalformedUriWithJson() throws Exception {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), api.getUrl().getPort())) {
+      socket.getOutputStream().write("GET /api/v1/jobs/100% HTTP/1.1\r\nConnection: close\r\n\r\n".getBytes(UTF_8));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 400").contains("application/json");
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.simulation;
 
+import dev.millrace.protocol.log.JobSubmitted;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.millrace.coordinator.core.StateMachine;
@@ -47,12 +48,33 @@ final class LogChecker {
           () -> "a fenced leader wrote a batch");
     }
     batches.add(batch);
+    if (parseRecords(batch.getRecordsList()).stream().anyMatch(LogRecord::hasJobRestarted)) {
+      checkRestarts();
+    }
     writtenCountsByLeader.merge(leader, (long) batch.getRecordsCount(), Long::sum);
     return () -> {
       batches.removeLast();
       writtenCountsByLeader.merge(leader, (long) -batch.getRecordsCount(), Long::sum);
       onRecordsConfirmed(leader, confirmedCountsByLeader.getOrDefault(leader, 0L));
     };
+  }
+
+  /** Each restart discards committed tasks, so it needs another build or a damaged stage. */
+  private void checkRestarts() {
+    Map<String, JobSubmitted> submissionsById = new HashMap<>();
+    for (LogBatch batch : batches) {
+      for (LogRecord record : parseRecords(batch.getRecordsList())) {
+        if (record.hasJobSubmitted() || record.hasJobRestarted()) {
+          JobSubmitted job = record.hasJobSubmitted() ? record.getJobSubmitted() : record.getJobRestarted();
+          JobSubmitted previous = submissionsById.put(job.getRequest().getJobId(), job);
+          Invariant.P4_COMMITTED_TASKS_ARE_NOT_RERUN.check(
+              record.hasJobSubmitted()
+                  || !job.getBuildId().equals(previous.getBuildId())
+                  || job.getRecomputationCount() > previous.getRecomputationCount(),
+              () -> job.getRequest().getJobId() + " was restarted under the same build");
+        }
+      }
+    }
   }
 
   void onRecordsConfirmed(long leader, long recordCount) {

@@ -61,6 +61,25 @@ public final class SortOrder {
     return order;
   }
 
+  /**
+   * Checks that no criterion is ignored in a key of {@code keyFieldCount} fields.
+   *
+   * @throws IllegalArgumentException with the cause
+   */
+  public void checkFields(int keyFieldCount) {
+    for (Criterion criterion : criteria) {
+      int firstField = criterion.preceding().count() + 1;
+      int lastField = criterion.throughLast().count();
+      if (firstField > lastField) {
+        throw new IllegalArgumentException("FIRST exceeds LAST in -k" + firstField + "," + lastField);
+      }
+      int highestField = lastField == Integer.MAX_VALUE ? firstField : lastField;
+      if (highestField > keyFieldCount) {
+        throw new IllegalArgumentException("only the key is sorted, and it has " + keyFieldCount + " field(s); pass --key-fields " + highestField + ", and --partition-fields for a secondary sort");
+      }
+    }
+  }
+
   static SortOrder parseSetting(String setting) {
     return parseOptions(setting.charAt(0), setting.substring(1));
   }

@@ -1,5 +1,12 @@
 package dev.millrace.systemtests.operator;
 
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Execution;
+import dev.millrace.systemtests.support.Processes;
+import java.util.List;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.systemtests.client.Cli;
@@ -9,6 +16,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Execution(ExecutionMode.CONCURRENT)
 class DeletedClusterIT {
   @Test
   void finishesTheDeletionOfAReplacedOutput(@TempDir Path directory) throws Exception {
@@ -55,6 +63,45 @@ class DeletedClusterIT {
     } finally {
       Cli.runCommand("cluster", "stop", "--dir", cluster.directory());
     }
+  }
+
+  @Test
+  void replacesAPausedCoordinatorToEndItsJobs(@TempDir Path directory) throws Exception {
+    var cluster = new StartedCluster(directory.resolve("cluster"));
+    try {
+      long pid = cluster.startNodes("--workers", 1).at("/coordinators/0/pid").asLong();
+      var job = new GatedJob(directory, "job");
+      cluster.runCommand(job.createArguments(), "--detach").requireSuccess();
+      job.waitUntilStarted();
+      Processes.sendSignal("STOP", List.of(ProcessHandle.of(pid).orElseThrow()));
+
+      cluster.runClusterCommand("stop", "--delete");
+
+      assertThat(job.getOutputDirectory().getParent()).isEmptyDirectory();
+      assertThat(cluster.directory()).doesNotExist();
+    } finally {
+      Cli.runCommand("cluster", "stop", "--dir", cluster.directory());
+    }
+  }
+
+  @Test
+  void keepsTheLogUntilACoordinatorCanStart(@TempDir Path directory) throws Exception {
+    var cluster = new StartedCluster(directory.resolve("cluster"));
+    URI url;
+    try (cluster) {
+      url = URI.create(cluster.startNodes("--workers", 0).at("/coordinators/0/url").asText());
+      cluster.runCommand(new GatedJob(directory, "job").createArguments(), "--detach").requireSuccess();
+    }
+
+    try (var _ = new ServerSocket(url.getPort(), 1, InetAddress.getLoopbackAddress())) {
+      var deletion = Cli.runCommand("cluster", "stop", "--delete", "--dir", cluster.directory());
+      assertThat(deletion.exitCode()).isOne();
+      assertThat(deletion.stderr()).contains("stopped but not deleted");
+      assertThat(cluster.directory().resolve("state")).isNotEmptyDirectory();
+    }
+
+    cluster.runClusterCommand("stop", "--delete");
+    assertThat(cluster.directory()).doesNotExist();
   }
 
   private static void killNode(StartedCluster cluster, String nodeId) throws Exception {

@@ -102,4 +102,12 @@ class JobCommandsIT {
     cluster.runCommand("token", "revoke", issued.get("id").asText()).requireSuccess();
     assertThat(cluster.runCommand("jobs", "--token-file", tokenFile).stderr()).contains("revoked");
   }
+
+  @Test
+  void refusesToWaitForUnknownId() {
+    CommandResult result = cluster.runCommand("wait", "never-submitted");
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.stderr()).contains("No job has the ID never-submitted");
+  }
 }

@@ -60,6 +60,7 @@ class WebUiFailoverIT extends WebUiTestBase {
       waitUntilLeaderKnowsStandby(connection, urls.get(1));
       browser.get(urls.get(0) + "/#/jobs/running");
       waitForText("Waiting for");
+      String disconnectedTab = openDisconnectedTab();
 
       if (leaderHangs) {
         first.pause();
@@ -81,15 +82,31 @@ class WebUiFailoverIT extends WebUiTestBase {
 
       first.kill();
       first.start();
-      assertSignOutLeavesNoToken(urls);
+      assertSignOutLeavesNoToken(urls, disconnectedTab);
     }
   }
 
-  private void assertSignOutLeavesNoToken(List<String> urls) {
+  /** Opens the current page in a tab that cannot find a leader by itself, and returns its handle. */
+  private String openDisconnectedTab() {
+    String firstTab = browser.getWindowHandle();
+    String url = browser.getCurrentUrl();
+    browser.switchTo().newWindow(WindowType.TAB).get(url);
+    waitForText("Waiting for");
+    browser.executeScript("window.fetch = () => Promise.reject(new TypeError())");
+    String disconnectedTab = browser.getWindowHandle();
+    browser.switchTo().window(firstTab);
+    return disconnectedTab;
+  }
+
+  private void assertSignOutLeavesNoToken(List<String> urls, String disconnectedTab) {
     String firstTab = browser.getWindowHandle();
     browser.switchTo().newWindow(WindowType.TAB).get(urls.get(1) + "/#/jobs/ended");
     waitForText("its timeline was not kept");
     browser.findElement(By.id("sign-out")).click();
+    browser.switchTo().window(disconnectedTab);
+    assertThat(browser.getCurrentUrl()).as("a tab with %s token(s)", browser.executeScript("return sessionStorage.length")).startsWith(urls.get(1));
+    waitForText("Paste your token");
+    assertThat(browser.executeScript("return sessionStorage.length")).isEqualTo(0L);
     browser.switchTo().window(firstTab);
     waitForText("Paste your token");
 

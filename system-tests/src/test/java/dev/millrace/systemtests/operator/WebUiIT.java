@@ -1,5 +1,6 @@
 package dev.millrace.systemtests.operator;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -209,6 +210,8 @@ class WebUiIT extends WebUiTestBase {
       browser.get(url + "/#/jobs/hot");
       waitForText("memory limit");
       assertThat(readText(".notice.warning")).contains("Skew", "hot-key");
+      String largestSize = readText(".partitions .legend").replaceAll(".*largest ([\\d.]+ \\w+).*", "$1");
+      assertThat(readText(".notice.warning")).contains(largestSize + " of ");
       assertThat(cluster.runCommand("status", "hot").stdout()).contains("Skew", "hot-key");
     }
   }
@@ -240,6 +243,42 @@ class WebUiIT extends WebUiTestBase {
 
       browser.get(url + "/#/jobs/100%");
       waitForText("No job has the ID 100%");
+    }
+  }
+
+  @Test
+  void labelsVerifiedAttemptsAndRefreshesAfterAPause() throws Exception {
+    startBrowser();
+    try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
+      String url = cluster.startNodes("--workers", 1, "--set", "security.shared-identity=true").at("/coordinators/0/url").asText();
+      // Another user's view has the fewest details.
+      browser.get(url + "/#token=" + cluster.queryJson("token", "issue", "ana").get("token").asText());
+      Files.writeString(directory.resolve("input"), "key\n");
+      runJob(cluster, "verified", "--mapper", "cat", "--verify", "all");
+      browser.get(url + "/#/jobs/verified");
+      waitForText("Balanced");
+
+      // The page's clock advances only in the third refresh, by 12 s for each request.
+      browser.executeScript(
+          """
+          const { fetch, setTimeout } = window;
+          let nowMillis = performance.now();
+          performance.now = () => nowMillis;
+          window.refreshDelays = [];
+          window.fetch = (...parameters) => {
+            if (refreshDelays.length === 2) nowMillis += 12000;
+            return fetch(...parameters);
+          };
+          window.setTimeout = (callback, delayMillis) => {
+            if (new Error().stack.includes("app.js")) refreshDelays.push(delayMillis);
+            return setTimeout(callback, delayMillis);
+          };
+          """);
+      Polling.waitUntil("the page has refreshed three times", () -> Boolean.TRUE.equals(browser.executeScript("return refreshDelays.length > 2")));
+
+      assertAll(
+          () -> assertThat(browser.executeScript("return refreshDelays[2]")).isEqualTo(1_000L),
+          () -> assertThat(readText(".timeline")).contains("Verification").doesNotContain("Cancelled"));
     }
   }
 

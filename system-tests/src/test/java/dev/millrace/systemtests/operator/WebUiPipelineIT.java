@@ -76,7 +76,7 @@ class WebUiPipelineIT extends WebUiTestBase {
       waitForText("counts Running at least 3");
       cluster.runCommand("cancel", "skewed").requireSuccess();
       waitForText("counts Cancelled");
-      assertThat(readText("main")).doesNotContain("Failed");
+      assertThat(readText("main")).contains("total Not started").doesNotContain("Failed", "Pending");
 
       Files.createFile(gate);
       cluster.runCommand(arguments).requireSuccess();

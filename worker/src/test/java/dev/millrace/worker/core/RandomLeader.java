@@ -40,6 +40,9 @@ final class RandomLeader {
 
   final Register identity;
 
+  /** How long a cancelled group may withhold its slots from its own job. */
+  long sameJobTimeoutMillis;
+
   /** In the order in which they were started. */
   final Set<AttemptId> runningAttempts = new LinkedHashSet<>();
 
@@ -361,7 +364,7 @@ final class RandomLeader {
       AttemptId first = queued.getFirst().getFirst();
       idleCount -=
           executors.stream()
-              .mapToLong(executor -> executor.countWithheldSlots(first.getJob()))
+              .mapToLong(executor -> executor.countWithheldSlots(first.getJob(), sameJobTimeoutMillis))
               .sum();
       WorkerInvariant.NO_IDLE_SLOT.check(
           idleCount < identity.getSlotCount() && countSlots(first) > idleCount, queued);

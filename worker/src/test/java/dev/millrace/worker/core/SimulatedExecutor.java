@@ -110,8 +110,8 @@ final class SimulatedExecutor implements ExecutorStarter.Handle {
   }
 
   /** Returns how many slots its cancelled group may still withhold from {@code queuedJob}. */
-  long countWithheldSlots(JobKey queuedJob) {
-    long timeoutMillis = current.getJob().equals(queuedJob) ? 10_000 : 300;
+  long countWithheldSlots(JobKey queuedJob, long sameJobTimeoutMillis) {
+    long timeoutMillis = current.getJob().equals(queuedJob) ? sameJobTimeoutMillis : 300;
     return hasOnlyCancelledMembers() && cancelledMillis < timeoutMillis ? slotCount : 0;
   }
 

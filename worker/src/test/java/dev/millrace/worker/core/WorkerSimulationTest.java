@@ -1,5 +1,7 @@
 package dev.millrace.worker.core;
 
+import org.junit.jupiter.api.Test;
+import dev.millrace.testsupport.ExpectedFailure;
 import static dev.millrace.worker.core.WorkerInvariant.INVENTORY_MATCHES_FILES;
 import static dev.millrace.worker.core.WorkerInvariant.NOTHING_LEAKS;
 import static dev.millrace.worker.core.WorkerInvariant.REGISTRATION_MATCHES_REPORTS;
@@ -26,11 +28,21 @@ final class WorkerSimulationTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void invariantsHoldUnderRandomFaults(boolean failedDiskHangs) {
+    runSeeds(failedDiskHangs, /* sameJobTimeoutMillis= */ 10_000);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "cancelled-attempt-delays-own-job", message = "NO_IDLE_SLOT")
+  void aCancelledGroupDelaysItsOwnJobNoLongerThanOthers() {
+    runSeeds(/* failedDiskHangs= */ false, /* sameJobTimeoutMillis= */ 300);
+  }
+
+  private static void runSeeds(boolean failedDiskHangs, long sameJobTimeoutMillis) {
     int firstSeed = Integer.getInteger("worker.firstSeed", 0);
     int endSeed = firstSeed + Integer.getInteger("worker.seedCount", 5000);
     for (int seed = firstSeed; seed < endSeed; seed++) {
       try {
-        new Simulation(seed, failedDiskHangs).runWorker();
+        new Simulation(seed, failedDiskHangs, sameJobTimeoutMillis).runWorker();
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
       }
@@ -47,7 +59,7 @@ final class WorkerSimulationTest {
     private final WorkerCore core;
     private final RandomLeader leader;
 
-    Simulation(int seed, boolean failedDiskHangs) {
+    Simulation(int seed, boolean failedDiskHangs, long sameJobTimeoutMillis) {
       schedule = new EventSchedule(seed);
       Register identity =
           Register.newBuilder()
@@ -58,6 +70,7 @@ final class WorkerSimulationTest {
       machine = new SimulatedMachine(schedule, identity.getIsolatesUsers(), failedDiskHangs);
       core = new WorkerCore(identity, new Environment(time, machine, this, machine, machine));
       leader = new RandomLeader(schedule, identity, core, executors);
+      leader.sameJobTimeoutMillis = sameJobTimeoutMillis;
     }
 
     @Override
@@ -139,6 +152,7 @@ final class WorkerSimulationTest {
         }
       }
       WorkerInvariant.ENDED_EXACTLY_ONCE.checkEqual(leader.runningAttempts, Set.of());
+      NOTHING_LEAKS.check(executors.stream().noneMatch(SimulatedExecutor::hasOnlyCancelledMembers), "an executor still runs a cancelled group");
       WorkerInvariant.ENDED_EXACTLY_ONCE.checkEqual(leader.requestedCopies, Set.of());
       WorkerInvariant.DEFINED_JOB_IS_SERVED.checkEqual(
           Set.copyOf(leader.requestRegistration().getJobsList()), leader.activeJobs);

@@ -59,6 +59,9 @@ public final class LivenessMonitor {
     if (worker.getLastHeardEpochMillis() != 0) {
       meanGapMillis += GAP_SMOOTHING * ((double) getSilenceMillis(worker) - meanGapMillis);
     }
+    if (worker.isSilent() && !isOverloaded()) {
+      worker.addSilence(getSilenceMillis(worker));
+    }
     worker.recordMessage(clock);
     responsive.addLast(worker);
     if (worker.isSilent()) {

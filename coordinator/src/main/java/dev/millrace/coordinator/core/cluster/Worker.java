@@ -72,6 +72,9 @@ public final class Worker extends Attachable {
   /** When its latest silence ended. */
   private long resumeMillis;
 
+  /** The total length of its finished silences, except those that overload explains. */
+  private long totalSilenceMillis;
+
   private long freeDiskBytes;
   private long succeededCount;
   private long failedCount;
@@ -158,6 +161,10 @@ public final class Worker extends Attachable {
 
   long getLastHeardEpochMillis() {
     return lastHeardEpochMillis;
+  }
+
+  public long getTotalSilenceMillis() {
+    return totalSilenceMillis;
   }
 
   public long getResumeMillis() {
@@ -310,6 +317,10 @@ public final class Worker extends Attachable {
 
   void setDraining(boolean draining) {
     isDraining = draining;
+  }
+
+  void addSilence(long silenceMillis) {
+    totalSilenceMillis += silenceMillis;
   }
 
   void setSilent(boolean silent) {

@@ -28,6 +28,9 @@ public final class Attempt {
   private long endEpochMillis;
   private @Nullable String message;
 
+  /** Its worker's {@link Worker#getTotalSilenceMillis} when it started or was adopted. */
+  private long initialSilenceMillis;
+
   /** It was found in a registration, so it began before {@link #startEpochMillis}. */
   private boolean isAdopted;
 
@@ -57,6 +60,7 @@ public final class Attempt {
     this.jobWorker = jobWorker;
     this.reason = reason;
     startEpochMillis = epochMillis;
+    initialSilenceMillis = jobWorker.getWorker().getTotalSilenceMillis();
   }
 
   public AttemptId getId() {
@@ -85,6 +89,11 @@ public final class Attempt {
 
   public long getEndEpochMillis() {
     return endEpochMillis;
+  }
+
+  /** Returns the length of the silences from which its worker has resumed since its start. */
+  public long getWorkerSilenceMillis() {
+    return getWorker().getTotalSilenceMillis() - initialSilenceMillis;
   }
 
   public boolean isAdopted() {
@@ -250,6 +259,7 @@ public final class Attempt {
   /** Binds it to the registration that lists it. */
   void markAdopted(JobWorker registered) {
     jobWorker = registered;
+    initialSilenceMillis = getWorker().getTotalSilenceMillis();
     isAdopted = true;
     isStraggling = false;
     state = AttemptState.RUNNING;
@@ -259,6 +269,7 @@ public final class Attempt {
   /** It has waited at its worker until now. */
   void restartTimers(LogicalClock clock) {
     startEpochMillis = clock.getEpochMillis();
+    initialSilenceMillis = getWorker().getTotalSilenceMillis();
     progress = new ProgressMeter(clock.getActiveMillis());
   }
 

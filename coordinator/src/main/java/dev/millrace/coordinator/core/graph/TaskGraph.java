@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.graph;
 
+import dev.millrace.coordinator.core.view.AttemptView;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.cluster.Attachable;
@@ -365,7 +366,7 @@ public final class TaskGraph {
   /** Ends a successful attempt without a winner, and keeps its result for the comparison. */
   public void awaitConfirmation(Attempt attempt, AttemptResult result) {
     attempt.getTask().setUnconfirmedResult(new Task.UnconfirmedResult(attempt, result));
-    endAttempt(attempt, AttemptState.CANCELLED, "Its digest was kept for verification");
+    endAttempt(attempt, AttemptState.CANCELLED, AttemptView.VERIFICATION_REFERENCE_MESSAGE);
   }
 
   /** Discards the result, unless it has won. Must follow the choice of a winner. */

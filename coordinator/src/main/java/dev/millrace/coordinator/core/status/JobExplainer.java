@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.core.status;
 
+import java.util.stream.Stream;
+import java.util.List;
 import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.graph.Attempt;
@@ -74,7 +76,12 @@ public final class JobExplainer {
     // An output task that counts as finished never runs again (P4). A map promises nothing.
     int finishedCount =
         stage.feedsReducers() ? stage.getWinners().getWinnerCount() : stage.getDurableWinnerCount();
-    return new TaskCounts(stage.getTaskCount(), stage.getRunningCount(), finishedCount);
+    int runningCount = (int) streamSlotHolders(stage).map(Attempt::getTask).distinct().count();
+    return new TaskCounts(stage.getTaskCount(), runningCount, finishedCount);
+  }
+
+  private static Stream<Attempt> streamSlotHolders(Stage stage) {
+    return stage.getRunning().stream().filter(attempt -> !attempt.isQueued());
   }
 
   private static double computeFinishedFraction(Stage stage) {
@@ -140,11 +147,13 @@ public final class JobExplainer {
             .count()) {
       return "more slots: " + describeBacklog(stage);
     }
-    return stage.getRunning().isEmpty()
-        ? "the output to be published"
-        : stage.getRunningCount()
-            + " running attempt(s); "
-            + describeAttempt(stage.getRunning().getFirst());
+    if (stage.getRunning().isEmpty()) {
+      return "the output to be published";
+    }
+    List<Attempt> running = streamSlotHolders(stage).toList();
+    return running.isEmpty()
+        ? "a free slot: " + stage.getRunningCount() + " attempt(s) queued at workers"
+        : running.size() + " running attempt(s); " + describeAttempt(running.getFirst());
   }
 
   private String explainIdleJob(Stage runnable) {
@@ -215,7 +224,7 @@ public final class JobExplainer {
               + partition.storedBytes()
               + " of the job's "
               + attempt.getJob().getLedger().getStoredShuffleBytes()
-              + " shuffled bytes";
+              + " stored shuffle bytes";
     }
     return partition == null || partition.description().isEmpty()
         ? description

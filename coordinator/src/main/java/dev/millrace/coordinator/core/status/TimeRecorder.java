@@ -129,17 +129,21 @@ public final class TimeRecorder implements GraphListener {
           producerId == null ? task.getWinner().getWorkerId() : producerId,
           task.getOutputState() == Task.OutputState.MISSING,
           durationMillis);
+    } else if (hasSucceeded) {
+      addCost(attempt, workerId, /* isLost= */ false, estimateDelayMillis(attempt, durationMillis));
     } else if (isDelayedByWorker(attempt)) {
-      // A reducer's duration depends on its keys, and includes its wait for maps.
-      double usefulMillis =
-          hasSucceeded && task.getStage().isMap()
-              ? task.getStage().getDurations().estimateMillis(attempt)
-              : 0;
-      if (!hasSucceeded || usefulMillis > 0) {
-        boolean isLost = attempt.getState() == AttemptState.FAILED;
-        addCost(attempt, workerId, isLost, durationMillis - (long) usefulMillis);
-      }
+      addCost(attempt, workerId, attempt.getState() == AttemptState.FAILED, durationMillis);
     }
+  }
+
+  /** Returns the part of a successful attempt's {@code durationMillis} that its worker added. */
+  private long estimateDelayMillis(Attempt attempt, long durationMillis) {
+    // A reducer's duration depends on its keys, and includes its wait for maps.
+    double usefulMillis =
+        attempt.getStage().isMap() && isDelayedByWorker(attempt) ? attempt.getStage().getDurations().estimateMillis(attempt) : 0;
+    return usefulMillis > 0
+        ? durationMillis - (long) usefulMillis
+        : Math.min(durationMillis, attempt.getWorkerSilenceMillis());
   }
 
   private boolean isDelayedByWorker(Attempt attempt) {

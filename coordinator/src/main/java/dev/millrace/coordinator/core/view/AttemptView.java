@@ -26,6 +26,9 @@ public record AttemptView(
     @Nullable UnfinishedPartition partition,
     @Nullable String message,
     @Nullable String stage) {
+
+  /** The message of an attempt that finished, and that another repeats. The web UI matches it. */
+  public static final String VERIFICATION_REFERENCE_MESSAGE = "Its digest was kept for verification";
   public AttemptView withStage(@Nullable String stageName) {
     return new AttemptView(
         kind,

@@ -23,16 +23,40 @@ const otherTabs = new BroadcastChannel(TOKEN_KEY);
 export function shareTokenWithTabs(onChange) {
   otherTabs.onmessage = ({ data }) => {
     if (data.type === "request" && getToken()) {
-      otherTabs.postMessage({ type: "reply", token: getToken() });
+      sendTokenToTabs();
     } else if (data.type === "reply" && !getToken()) {
       setToken(data.token);
       onChange();
+    } else if (data.type === "move" && data.token === getToken()) {
+      clearToken();
+      location.replace(`${data.url}/#${createMoveFragment()}`);
     } else if (data.type === "sign-out") {
       clearToken();
       onChange();
     }
   };
   if (!getToken()) otherTabs.postMessage({ type: "request" });
+}
+
+export function sendTokenToTabs() {
+  otherTabs.postMessage({ type: "reply", token: getToken() });
+}
+
+function createMoveFragment(parameters = {}) {
+  const fragment = new URLSearchParams({ ...parameters, page: location.hash.slice(1) });
+  unconfirmedPaths.forEach((path) => fragment.append("unconfirmed", path));
+  return fragment;
+}
+
+/**
+ * Moves every tab that has this token to `url`, because a sign-out there reaches no other origin.
+ * Only this tab carries the token, in the fragment, which a browser never sends.
+ */
+export function moveAllTabs(url) {
+  const token = getToken();
+  otherTabs.postMessage({ type: "move", url, token });
+  clearToken();
+  location.replace(`${url}/#${createMoveFragment({ token })}`);
 }
 
 export function signOutAllTabs() {

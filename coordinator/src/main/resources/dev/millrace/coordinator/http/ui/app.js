@@ -5,6 +5,7 @@ import {
   callApi,
   clearToken,
   getToken,
+  sendTokenToTabs,
   setToken,
   shareTokenWithTabs,
   signOutAllTabs,
@@ -121,9 +122,12 @@ async function moveToLeader(urls) {
 
 async function showCurrentPage() {
   const navigation = ++navigationCount;
-  if (location.hash.startsWith("#token=")) {
+  if (/^#(token|page)=/.test(location.hash)) {
     const fragment = new URLSearchParams(location.hash.slice(1));
-    setToken(fragment.get("token"));
+    if (fragment.has("token")) {
+      setToken(fragment.get("token"));
+      sendTokenToTabs(); // Tabs that moved with this one may have arrived first.
+    }
     fragment.getAll("unconfirmed").forEach((path) => unconfirmedPaths.add(path));
     history.replaceState(null, "", `#${fragment.get("page") || "/"}`);
   }

@@ -1,5 +1,5 @@
 // Finds the new leader. Each coordinator is an origin of its own, so the token moves in the link.
-import { ApiError, callApi, clearToken, getToken, unconfirmedPaths } from "./api.js";
+import { ApiError, callApi, getToken, moveAllTabs } from "./api.js";
 
 const PROBE_TIMEOUT_MILLIS = 2000;
 
@@ -29,11 +29,8 @@ export function findLeader(urls) {
   return Promise.any(urls.map(probeCoordinator)).catch(() => null);
 }
 
-/** Opens the current page on another coordinator. A browser never sends the fragment. */
+/** Opens the current page on another coordinator. */
 export function moveToCoordinator(url) {
   if (!getToken()) return; // The tab has signed out, or is moving already.
-  const fragment = new URLSearchParams({ token: getToken(), page: location.hash.slice(1) });
-  unconfirmedPaths.forEach((path) => fragment.append("unconfirmed", path));
-  clearToken();
-  location.replace(`${url}/#${fragment}`);
+  moveAllTabs(url);
 }

@@ -21,6 +21,7 @@ import {
   formatTasks,
   formatTime,
 } from "./format.js";
+import { estimateShuffleBytes } from "./partition-chart.js";
 
 export const HIDDEN_TEXT = "Visible to the job's owner and administrators.";
 
@@ -67,9 +68,10 @@ function createSkewNotice(job, attempts) {
   const hasFinished = attempt?.taskIndex === partition?.index && partition?.stage === stageName;
   if (attempt && !hasFinished && job.state !== "COMMITTED") {
     const { storedBytes, description } = attempt.partition;
-    const total = stageName ? "" : ` of ${formatBytes(job.totals.storedShuffleBytes)}`;
+    const total = stageName ? "" : ` of ${formatBytes(job.totals.shuffleBytes)}`;
     const name = formatPartition(attempt.taskIndex, stageName);
-    const text = `${name} has ${formatBytes(storedBytes)}${total}. ${description}`;
+    const size = formatBytes(estimateShuffleBytes(job, storedBytes));
+    const text = `${name} has about ${size}${total}. ${description}`;
     return createNotice("warning", "Skew", text);
   }
   return (
@@ -98,7 +100,9 @@ export function createTimelineNotice(job, attempts, takeoverEpochMillis) {
   );
 }
 
-export function createStages({ stages }) {
+export function createStages(job) {
+  const { stages } = job;
+  const getState = ({ state }) => (state === "PENDING" && !isActive(job) ? "NOT_STARTED" : state);
   const formatIfStarted = (format) => (stage) => stage.state !== "PENDING" && format(stage);
   // Only finished maps have reported their records.
   const formatRecordsIn = ({ state, inputRecords }) =>
@@ -107,7 +111,7 @@ export function createStages({ stages }) {
       : inputRecords > 0 && `at least ${formatCount(inputRecords)}`;
   const columns = [
     ["Stage", (stage) => stage.name],
-    ["State", (stage) => createBadge(stage.state)],
+    ["State", (stage) => createBadge(getState(stage))],
     ["Records in", formatIfStarted(formatRecordsIn), "numeric"],
     ["Records out", ({ resultRecords: count }) => count !== null && formatCount(count), "numeric"],
     ["Elapsed", formatIfStarted((stage) => formatDuration(stage.elapsedMillis)), "numeric"],

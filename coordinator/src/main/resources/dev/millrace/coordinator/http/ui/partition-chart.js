@@ -5,16 +5,17 @@ import { formatBytes, formatCount } from "./format.js";
 const HEIGHT = 190;
 const MIN_COLUMN_WIDTH = 2;
 
-/**
- * Lists the finished partitions, and those whose attempts have shown a size. Attempts know only the
- * stored bytes, which are scaled by the job's compression ratio.
- */
+/** Attempts know only `storedBytes`, which are scaled by the job's compression ratio. */
+export function estimateShuffleBytes({ totals }, storedBytes) {
+  return Math.round((storedBytes * totals.shuffleBytes) / Math.max(1, totals.storedShuffleBytes));
+}
+
+/** Lists the finished partitions, and those whose attempts have shown a size. */
 function listPartitions(job, finishedPartitions, attempts) {
-  const compressionRatio = job.totals.shuffleBytes / Math.max(1, job.totals.storedShuffleBytes);
   const partitions = new Map();
   for (const attempt of job.state === "COMMITTED" ? [] : attempts) {
     if (attempt.partition) {
-      const size = Math.round(attempt.partition.storedBytes * compressionRatio);
+      const size = estimateShuffleBytes(job, attempt.partition.storedBytes);
       partitions.set(attempt.taskIndex, { index: attempt.taskIndex, size, attempt });
     }
   }

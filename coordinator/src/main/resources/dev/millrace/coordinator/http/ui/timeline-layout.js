@@ -12,10 +12,15 @@ export const CATEGORY_LABELS = {
   failed: "Failed",
 };
 
-function categorizeAttempt({ kind, reason, state }) {
+/** Such an attempt has finished, but is CANCELLED because only one attempt of a task succeeds. */
+export const isVerificationReference = ({ state, message }) =>
+  state === "CANCELLED" && message === "Its digest was kept for verification";
+
+function categorizeAttempt(attempt) {
+  const { kind, reason, state } = attempt;
   if (state === "FAILED") return "failed";
   if (state === "LOST" || state === "OUTPUT_LOST") return "lost";
-  if (reason === "VERIFICATION") return "verification";
+  if (reason === "VERIFICATION" || isVerificationReference(attempt)) return "verification";
   if (reason === "BACKUP" || reason === "SLOW_SOURCE") return "backup";
   if (state === "CANCELLED" || state === "PREEMPTED") return "cancelled";
   return reason === "FIRST" ? kind.toLowerCase() : "retry";

@@ -1,7 +1,7 @@
 import { Chart, getColor } from "./chart.js";
 import { createElement, updateChildren } from "./components.js";
 import { formatAttemptName, formatConstant, formatCount, formatDuration } from "./format.js";
-import { CATEGORY_LABELS, layOutAttempts } from "./timeline-layout.js";
+import { CATEGORY_LABELS, isVerificationReference, layOutAttempts } from "./timeline-layout.js";
 
 const LABEL_WIDTH = 84;
 const LABEL_HEIGHT = 15;
@@ -219,9 +219,10 @@ function drawWorkerLabels(context, { height, toY }, workers) {
 function describeBar({ attempt, start, end }) {
   const reason =
     attempt.reason === "FIRST" ? "" : ` (${formatConstant(attempt.reason).toLowerCase()})`;
+  const state = isVerificationReference(attempt) ? "FINISHED" : (attempt.phase ?? attempt.state);
   return [
     `${formatAttemptName(attempt)}${reason} on ${attempt.workerId}`,
-    `${formatConstant(attempt.phase ?? attempt.state)}, ${formatDuration(end - start)}`,
+    `${formatConstant(state)}, ${formatDuration(end - start)}`,
     attempt.state === "RUNNING" && attempt.partition?.description,
     attempt.message?.slice(0, MAX_MESSAGE_LENGTH),
   ]
