@@ -1,6 +1,5 @@
 package dev.millrace.cli.cluster;
 
-import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.cli.client.ApiClient;
 import dev.millrace.cli.client.RequestRefusedException;
 import dev.millrace.cli.support.CommandException;
@@ -10,6 +9,7 @@ import dev.millrace.cli.support.ProcessPolling;
 import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.coordinator.http.AccessTokens;
+import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.protocol.security.ClusterKeys;
 import dev.millrace.protocol.transport.LoopbackPorts;
 import dev.millrace.storage.StagingLayout;
@@ -146,7 +146,8 @@ final class LocalCluster {
   /** Replaces nodes that may hang. The next leader completes an interrupted commit. */
   private void cancelJobsAfterRestart(Set<StoragePath> outputParents) throws IOException {
     try {
-      DetachedProcesses.killProcesses(findProcesses(directory.listNodes(spec, NodeRole.COORDINATOR)));
+      DetachedProcesses.killProcesses(
+          findProcesses(directory.listNodes(spec, NodeRole.COORDINATOR)));
       stopAllNodes();
       startDeadCoordinators();
       waitForLeader();
@@ -165,7 +166,9 @@ final class LocalCluster {
       throw new CommandException(
           ExitCode.FAILED,
           "the cluster was stopped but not deleted, because its log may hold an unfinished commit. Repeat the command once a coordinator can end the active jobs, or delete "
-              + directory.path() + " yourself to abandon them. Cause: " + cause.getMessage(),
+              + directory.path()
+              + " yourself to abandon them. Cause: "
+              + cause.getMessage(),
           cause);
     }
   }

@@ -108,7 +108,9 @@ record JobRedactor(Caller caller) {
         partition == null
             ? null
             : new UnfinishedPartition(partition.storedBytes(), partition.skewed(), ""),
-        AttemptView.VERIFICATION_REFERENCE_MESSAGE.equals(attempt.message()) ? attempt.message() : hideText(attempt.message()),
+        AttemptView.VERIFICATION_REFERENCE_MESSAGE.equals(attempt.message())
+            ? attempt.message()
+            : hideText(attempt.message()),
         attempt.stage());
   }
 

@@ -1,10 +1,10 @@
 package dev.millrace.coordinator.http;
 
-import dev.millrace.coordinator.core.event.Caller;
 import static dev.millrace.coordinator.http.ApiException.requireField;
 import static dev.millrace.coordinator.http.ApiException.requireRange;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.http.api.ApiLimits;
 import dev.millrace.coordinator.http.api.ErrorCode;
 import dev.millrace.coordinator.http.api.JobSubmission;
@@ -25,7 +25,10 @@ final class SubmissionDecoder {
   private SubmissionDecoder() {}
 
   static JobRequest decodeSubmission(JobSubmission job, Caller caller) {
-    int defaultPriority = caller.administrator() ? ApiLimits.DEFAULT_PRIORITY : Math.min(ApiLimits.DEFAULT_PRIORITY, caller.maxPriority());
+    int defaultPriority =
+        caller.administrator()
+            ? ApiLimits.DEFAULT_PRIORITY
+            : Math.min(ApiLimits.DEFAULT_PRIORITY, caller.maxPriority());
     String id = requireField("id", job.id());
     JobRequest.Builder request =
         JobRequest.newBuilder()

@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core;
 
-import dev.millrace.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -17,6 +16,7 @@ import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.VerifyMode;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -153,14 +153,10 @@ class DiskBoundTest {
     ModelCluster slowed = runWithSlowOutputDisk(seed);
 
     ModelWorker victim =
-        slowed.workers.stream()
-            .filter(worker -> worker.diskSlowdown > 1)
-            .findAny()
-            .orElseThrow();
+        slowed.workers.stream().filter(worker -> worker.diskSlowdown > 1).findAny().orElseThrow();
     // The writers replace the DataNode, so the leader may avoid no worker at all.
     assertThat(slowed.writeTimeoutCount).isPositive();
-    assertThat(slowed.listAvoidances())
-        .allMatch(message -> message.contains(victim.id + ":"));
+    assertThat(slowed.listAvoidances()).allMatch(message -> message.contains(victim.id + ":"));
   }
 
   /** Also checks that the slow disk adds less than a quarter to the job. */
@@ -188,7 +184,9 @@ class DiskBoundTest {
   @ValueSource(ints = {1, 2, 3})
   @ExpectedFailure(bug = "slow-output-disk-not-suspect", message = "suspect workers")
   void aDiskThatTurnsSlowWhileReducersWriteMakesItsWorkerSuspect(int seed) {
-    assertThat(runWithSlowOutputDisk(seed).sendRequest(new Request.GetMetrics()).suspectWorkers()).as("suspect workers").isOne();
+    assertThat(runWithSlowOutputDisk(seed).sendRequest(new Request.GetMetrics()).suspectWorkers())
+        .as("suspect workers")
+        .isOne();
   }
 
   @ParameterizedTest

@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core;
 
-import dev.millrace.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -10,6 +9,7 @@ import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.view.DeadlineState;
 import dev.millrace.coordinator.core.view.JobSummary;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

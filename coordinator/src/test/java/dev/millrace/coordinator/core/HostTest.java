@@ -1,7 +1,5 @@
 package dev.millrace.coordinator.core;
 
-import dev.millrace.testsupport.ExpectedFailure;
-import dev.millrace.protocol.message.AttemptId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.coordinator.core.event.Request;
@@ -14,9 +12,11 @@ import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;

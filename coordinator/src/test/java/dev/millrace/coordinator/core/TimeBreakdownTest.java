@@ -103,7 +103,8 @@ class TimeBreakdownTest {
     job.reduceCpuMillis = 5_000;
     job.request.setBackupsEnabled(false);
     cluster.scheduleAction(pauseStartMillis, () -> cluster.workers.getFirst().paused = true);
-    cluster.scheduleAction(pauseStartMillis + 7_000, () -> cluster.workers.getFirst().paused = false);
+    cluster.scheduleAction(
+        pauseStartMillis + 7_000, () -> cluster.workers.getFirst().paused = false);
 
     assertThat(cluster.runJob(job).time().workers())
         .singleElement()

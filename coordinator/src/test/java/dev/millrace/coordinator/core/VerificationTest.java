@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core;
 
-import dev.millrace.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.coordinator.core.event.StorageOperation;
@@ -11,6 +10,7 @@ import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.VerifyMode;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,7 +92,9 @@ class VerificationTest {
 
     JobStatus status = cluster.runJob(createJob(mapCount, reducerCount, VerifyMode.VERIFY_SAMPLE));
 
-    assertThat(status.summary().elapsedMillis()).as("elapsed time with verification").isLessThanOrEqualTo(unverifiedMillis * 102 / 100);
+    assertThat(status.summary().elapsedMillis())
+        .as("elapsed time with verification")
+        .isLessThanOrEqualTo(unverifiedMillis * 102 / 100);
     assertThat(status.attempts().verifications()).isLessThanOrEqualTo(2L + mapCount / 100);
     assertThat(status.attempts().backups()).isZero();
   }

@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.http;
 
-import dev.millrace.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import dev.millrace.coordinator.http.api.IssuedToken;
 import dev.millrace.coordinator.http.api.Json;
 import dev.millrace.coordinator.http.api.PriorityChange;
 import dev.millrace.coordinator.http.api.TokenRequest;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -277,7 +277,8 @@ class HttpApiTest {
 
   @Test
   void limitsDefaultPriorityToThatOfTheToken() throws Exception {
-    Result result = api.sendRequest(issueToken("ana", 2).token(), "POST", JOBS, api.createSubmission("low"));
+    Result result =
+        api.sendRequest(issueToken("ana", 2).token(), "POST", JOBS, api.createSubmission("low"));
 
     assertThat(result.status()).as(result.body()).isEqualTo(200);
     assertThat(result.parseBody(JobStatus.class).summary().priority()).isEqualTo(2);
@@ -287,10 +288,13 @@ class HttpApiTest {
   @ExpectedFailure(bug = "cli-malformed-uri-gets-html", message = "text/html")
   void refusesMalformedUriWithJson() throws Exception {
     try (var socket = new Socket(InetAddress.getLoopbackAddress(), api.getUrl().getPort())) {
-      socket.getOutputStream().write("GET /api/v1/jobs/100% HTTP/1.1\r\nConnection: close\r\n\r\n".getBytes(UTF_8));
+      socket
+          .getOutputStream()
+          .write("GET /api/v1/jobs/100% HTTP/1.1\r\nConnection: close\r\n\r\n".getBytes(UTF_8));
 
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
-          .startsWith("HTTP/1.1 400").contains("application/json");
+          .startsWith("HTTP/1.1 400")
+          .contains("application/json");
     }
   }
 

@@ -1,11 +1,11 @@
 package dev.millrace.coordinator.simulation;
 
-import dev.millrace.protocol.log.JobSubmitted;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.millrace.coordinator.core.StateMachine;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.protocol.LogRecords;
+import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.log.LogBatch;
 import dev.millrace.protocol.log.LogPosition;
 import dev.millrace.protocol.log.LogRecord;
@@ -65,7 +65,8 @@ final class LogChecker {
     for (LogBatch batch : batches) {
       for (LogRecord record : parseRecords(batch.getRecordsList())) {
         if (record.hasJobSubmitted() || record.hasJobRestarted()) {
-          JobSubmitted job = record.hasJobSubmitted() ? record.getJobSubmitted() : record.getJobRestarted();
+          JobSubmitted job =
+              record.hasJobSubmitted() ? record.getJobSubmitted() : record.getJobRestarted();
           JobSubmitted previous = submissionsById.put(job.getRequest().getJobId(), job);
           Invariant.P4_COMMITTED_TASKS_ARE_NOT_RERUN.check(
               record.hasJobSubmitted()

@@ -71,11 +71,17 @@ public final class SortOrder {
       int firstField = criterion.preceding().count() + 1;
       int lastField = criterion.throughLast().count();
       if (firstField > lastField) {
-        throw new IllegalArgumentException("FIRST exceeds LAST in -k" + firstField + "," + lastField);
+        throw new IllegalArgumentException(
+            "FIRST exceeds LAST in -k" + firstField + "," + lastField);
       }
       int highestField = lastField == Integer.MAX_VALUE ? firstField : lastField;
       if (highestField > keyFieldCount) {
-        throw new IllegalArgumentException("only the key is sorted, and it has " + keyFieldCount + " field(s); pass --key-fields " + highestField + ", and --partition-fields for a secondary sort");
+        throw new IllegalArgumentException(
+            "only the key is sorted, and it has "
+                + keyFieldCount
+                + " field(s); pass --key-fields "
+                + highestField
+                + ", and --partition-fields for a secondary sort");
       }
     }
   }

@@ -1,20 +1,20 @@
 package dev.millrace.systemtests.operator;
 
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.Execution;
-import dev.millrace.systemtests.support.Processes;
-import java.util.List;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.systemtests.client.Cli;
+import dev.millrace.systemtests.support.Processes;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 @Execution(ExecutionMode.CONCURRENT)
 class DeletedClusterIT {
@@ -90,7 +90,9 @@ class DeletedClusterIT {
     URI url;
     try (cluster) {
       url = URI.create(cluster.startNodes("--workers", 0).at("/coordinators/0/url").asText());
-      cluster.runCommand(new GatedJob(directory, "job").createArguments(), "--detach").requireSuccess();
+      cluster
+          .runCommand(new GatedJob(directory, "job").createArguments(), "--detach")
+          .requireSuccess();
     }
 
     try (var _ = new ServerSocket(url.getPort(), 1, InetAddress.getLoopbackAddress())) {

@@ -86,7 +86,9 @@ class WebUiFailoverIT extends WebUiTestBase {
     }
   }
 
-  /** Opens the current page in a tab that cannot find a leader by itself, and returns its handle. */
+  /**
+   * Opens the current page in a tab that cannot find a leader by itself, and returns its handle.
+   */
   private String openDisconnectedTab() {
     String firstTab = browser.getWindowHandle();
     String url = browser.getCurrentUrl();
@@ -104,7 +106,9 @@ class WebUiFailoverIT extends WebUiTestBase {
     waitForText("its timeline was not kept");
     browser.findElement(By.id("sign-out")).click();
     browser.switchTo().window(disconnectedTab);
-    assertThat(browser.getCurrentUrl()).as("a tab with %s token(s)", browser.executeScript("return sessionStorage.length")).startsWith(urls.get(1));
+    assertThat(browser.getCurrentUrl())
+        .as("a tab with %s token(s)", browser.executeScript("return sessionStorage.length"))
+        .startsWith(urls.get(1));
     waitForText("Paste your token");
     assertThat(browser.executeScript("return sessionStorage.length")).isEqualTo(0L);
     browser.switchTo().window(firstTab);

@@ -1,7 +1,7 @@
 package dev.millrace.systemtests.operator;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -210,7 +210,8 @@ class WebUiIT extends WebUiTestBase {
       browser.get(url + "/#/jobs/hot");
       waitForText("memory limit");
       assertThat(readText(".notice.warning")).contains("Skew", "hot-key");
-      String largestSize = readText(".partitions .legend").replaceAll(".*largest ([\\d.]+ \\w+).*", "$1");
+      String largestSize =
+          readText(".partitions .legend").replaceAll(".*largest ([\\d.]+ \\w+).*", "$1");
       assertThat(readText(".notice.warning")).contains(largestSize + " of ");
       assertThat(cluster.runCommand("status", "hot").stdout()).contains("Skew", "hot-key");
     }
@@ -250,9 +251,14 @@ class WebUiIT extends WebUiTestBase {
   void labelsVerifiedAttemptsAndRefreshesAfterAPause() throws Exception {
     startBrowser();
     try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
-      String url = cluster.startNodes("--workers", 1, "--set", "security.shared-identity=true").at("/coordinators/0/url").asText();
+      String url =
+          cluster
+              .startNodes("--workers", 1, "--set", "security.shared-identity=true")
+              .at("/coordinators/0/url")
+              .asText();
       // Another user's view has the fewest details.
-      browser.get(url + "/#token=" + cluster.queryJson("token", "issue", "ana").get("token").asText());
+      browser.get(
+          url + "/#token=" + cluster.queryJson("token", "issue", "ana").get("token").asText());
       Files.writeString(directory.resolve("input"), "key\n");
       runJob(cluster, "verified", "--mapper", "cat", "--verify", "all");
       browser.get(url + "/#/jobs/verified");
@@ -274,11 +280,16 @@ class WebUiIT extends WebUiTestBase {
             return setTimeout(callback, delayMillis);
           };
           """);
-      Polling.waitUntil("the page has refreshed three times", () -> Boolean.TRUE.equals(browser.executeScript("return refreshDelays.length > 2")));
+      Polling.waitUntil(
+          "the page has refreshed three times",
+          () -> Boolean.TRUE.equals(browser.executeScript("return refreshDelays.length > 2")));
 
       assertAll(
           () -> assertThat(browser.executeScript("return refreshDelays[2]")).isEqualTo(1_000L),
-          () -> assertThat(readText(".timeline")).contains("Verification").doesNotContain("Cancelled"));
+          () ->
+              assertThat(readText(".timeline"))
+                  .contains("Verification")
+                  .doesNotContain("Cancelled"));
     }
   }
 

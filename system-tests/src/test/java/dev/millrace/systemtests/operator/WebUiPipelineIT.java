@@ -76,7 +76,9 @@ class WebUiPipelineIT extends WebUiTestBase {
       waitForText("counts Running at least 3");
       cluster.runCommand("cancel", "skewed").requireSuccess();
       waitForText("counts Cancelled");
-      assertThat(readText("main")).contains("total Not started").doesNotContain("Failed", "Pending");
+      assertThat(readText("main"))
+          .contains("total Not started")
+          .doesNotContain("Failed", "Pending");
 
       Files.createFile(gate);
       cluster.runCommand(arguments).requireSuccess();

@@ -364,7 +364,8 @@ final class RandomLeader {
       AttemptId first = queued.getFirst().getFirst();
       idleCount -=
           executors.stream()
-              .mapToLong(executor -> executor.countWithheldSlots(first.getJob(), sameJobTimeoutMillis))
+              .mapToLong(
+                  executor -> executor.countWithheldSlots(first.getJob(), sameJobTimeoutMillis))
               .sum();
       WorkerInvariant.NO_IDLE_SLOT.check(
           idleCount < identity.getSlotCount() && countSlots(first) > idleCount, queued);

@@ -1,7 +1,5 @@
 package dev.millrace.worker.core;
 
-import org.junit.jupiter.api.Test;
-import dev.millrace.testsupport.ExpectedFailure;
 import static dev.millrace.worker.core.WorkerInvariant.INVENTORY_MATCHES_FILES;
 import static dev.millrace.worker.core.WorkerInvariant.NOTHING_LEAKS;
 import static dev.millrace.worker.core.WorkerInvariant.REGISTRATION_MATCHES_REPORTS;
@@ -13,9 +11,11 @@ import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.DiskActivity;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.Register;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -152,7 +152,9 @@ final class WorkerSimulationTest {
         }
       }
       WorkerInvariant.ENDED_EXACTLY_ONCE.checkEqual(leader.runningAttempts, Set.of());
-      NOTHING_LEAKS.check(executors.stream().noneMatch(SimulatedExecutor::hasOnlyCancelledMembers), "an executor still runs a cancelled group");
+      NOTHING_LEAKS.check(
+          executors.stream().noneMatch(SimulatedExecutor::hasOnlyCancelledMembers),
+          "an executor still runs a cancelled group");
       WorkerInvariant.ENDED_EXACTLY_ONCE.checkEqual(leader.requestedCopies, Set.of());
       WorkerInvariant.DEFINED_JOB_IS_SERVED.checkEqual(
           Set.copyOf(leader.requestRegistration().getJobsList()), leader.activeJobs);

@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core.graph;
 
-import dev.millrace.coordinator.core.view.AttemptView;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.cluster.Attachable;
@@ -12,6 +11,7 @@ import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
+import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.CancelAttempt;

@@ -1,7 +1,5 @@
 package dev.millrace.coordinator.core.status;
 
-import java.util.stream.Stream;
-import java.util.List;
 import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.graph.Attempt;
@@ -15,7 +13,9 @@ import dev.millrace.coordinator.core.view.TaskCounts;
 import dev.millrace.coordinator.core.view.UnfinishedPartition;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** Estimates a job's progress and says what it is waiting for. */
 public final class JobExplainer {

@@ -140,7 +140,9 @@ public final class TimeRecorder implements GraphListener {
   private long estimateDelayMillis(Attempt attempt, long durationMillis) {
     // A reducer's duration depends on its keys, and includes its wait for maps.
     double usefulMillis =
-        attempt.getStage().isMap() && isDelayedByWorker(attempt) ? attempt.getStage().getDurations().estimateMillis(attempt) : 0;
+        attempt.getStage().isMap() && isDelayedByWorker(attempt)
+            ? attempt.getStage().getDurations().estimateMillis(attempt)
+            : 0;
     return usefulMillis > 0
         ? durationMillis - (long) usefulMillis
         : Math.min(durationMillis, attempt.getWorkerSilenceMillis());

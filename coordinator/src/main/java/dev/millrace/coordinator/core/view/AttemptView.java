@@ -28,7 +28,9 @@ public record AttemptView(
     @Nullable String stage) {
 
   /** The message of an attempt that finished, and that another repeats. The web UI matches it. */
-  public static final String VERIFICATION_REFERENCE_MESSAGE = "Its digest was kept for verification";
+  public static final String VERIFICATION_REFERENCE_MESSAGE =
+      "Its digest was kept for verification";
+
   public AttemptView withStage(@Nullable String stageName) {
     return new AttemptView(
         kind,
