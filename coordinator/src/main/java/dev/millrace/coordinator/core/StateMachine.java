@@ -1,5 +1,9 @@
 package dev.millrace.coordinator.core;
 
+import java.util.stream.Collectors;
+import java.util.TreeSet;
+import java.util.Set;
+import dev.millrace.protocol.message.Artifact;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -50,6 +54,11 @@ public final class StateMachine {
 
   public JobMarker getJobMarker() {
     return marker;
+  }
+
+  /** Returns the SHA-256 of each artifact of the active jobs, also of a log that was replayed. */
+  public Set<String> listActiveArtifacts() {
+    return state.getActiveJobs().stream().flatMap(job -> job.getRequest().getProgram().getArtifactsList().stream()).map(Artifact::getSha256).collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Applies one event. {@code nowMillis} approximates Unix time and never decreases. */

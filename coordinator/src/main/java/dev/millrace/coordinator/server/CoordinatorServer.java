@@ -55,9 +55,7 @@ public final class CoordinatorServer implements AutoCloseable {
     this.keys = keys;
     role = new Role(config);
     standby =
-        new Standby(
-            config,
-            keys,
+        new Standby(config, keys, storage,
             new LogDirectory(storage, config.stateDirectory().resolve("log")),
             role,
             () -> machineFactory.apply(config.core()));

@@ -59,7 +59,7 @@ final class Leader implements AutoCloseable {
   private static final long MAX_JOB_LOG_BYTES = 8L << 20;
   private static final long MAX_TOTAL_LOG_BYTES = 64L << 20;
   private static final long REPLICA_CHOICE_INTERVAL_MILLIS = 500;
-  private static final long ARTIFACT_CLEANUP_INTERVAL_MILLIS = 10 * 60_000;
+  static final long ARTIFACT_CLEANUP_INTERVAL_MILLIS = 10 * 60_000;
 
   private final ServerConfig config;
   private final Storage storage;
@@ -467,11 +467,8 @@ final class Leader implements AutoCloseable {
 
   private void deleteUnusedArtifacts() {
     try {
-      Set<String> liveHashes = call(new Request.ListLiveArtifacts());
-      // While the log is stalled, a job that has ended here may resume under a successor.
-      if (!isLogStalled()) {
-        artifacts.deleteUnusedArtifacts(liveHashes);
-      }
+      // This also runs while the log is stalled, because the log may be waiting for their space.
+artifacts.deleteUnusedArtifacts(call(new Request.ListLiveArtifacts()));
     } catch (StorageException | NotLeaderException e) {
       LOG.warn("Unused artifacts remain until the next clean-up: {}", e.getMessage());
     }

@@ -1,5 +1,9 @@
 package dev.millrace.coordinator.server;
 
+import dev.millrace.storage.Storage;
+import java.util.regex.Pattern;
+import java.time.Instant;
+import dev.millrace.coordinator.commit.ArtifactStore;
 import dev.millrace.coordinator.core.StateMachine;
 import dev.millrace.coordinator.log.LeadershipLostException;
 import dev.millrace.coordinator.log.LogDirectory;
@@ -33,6 +37,9 @@ final class Standby {
   private static final Logger LOG = LoggerFactory.getLogger(Standby.class);
   private static final long POLL_INTERVAL_MILLIS = 100;
 
+/** ENOSPC, EDQUOT and the quotas of HDFS. */
+private static final Pattern FULL_STORAGE = Pattern.compile("No space left|(?i:quota)");
+
   /** A replay that is paused across compactions can mistake a sound log for a damaged one. */
   private static final int MAX_FAILED_REPLAYS = 3;
 
@@ -41,6 +48,7 @@ final class Standby {
 
   private final ServerConfig config;
   private final ClusterKeys keys;
+private final Storage storage;
   private final LogDirectory directory;
   private final Role role;
   private final Supplier<StateMachine> machineFactory;
@@ -51,13 +59,13 @@ final class Standby {
 
   Standby(
       ServerConfig config,
-      ClusterKeys keys,
-      LogDirectory directory,
+      ClusterKeys keys, Storage storage, LogDirectory directory,
       Role role,
       Supplier<StateMachine> machineFactory) {
     this.machineFactory = machineFactory;
     this.config = config;
     this.keys = keys;
+this.storage = storage;
     this.directory = directory;
     this.role = role;
   }
@@ -91,7 +99,7 @@ final class Standby {
         firstReplay = false;
         LogWriter writer;
         try (var paths = new PathProbes(config, new RoutingStorage())) {
-          writer = followLog(reader, probe, paths, identity, probeAtOnce, backoff);
+          writer = followLog(reader, machine, probe, paths, identity, probeAtOnce, backoff);
         } finally {
           LogPosition end = reader.getPosition();
           knownEnd = () -> end;
@@ -132,8 +140,7 @@ final class Standby {
   }
 
   private LogWriter followLog(
-      LogReader reader,
-      LeaderProbe probe,
+      LogReader reader, StateMachine machine, LeaderProbe probe,
       PathProbes paths,
       LeaderInfo identity,
       boolean probeAtOnce,
@@ -175,7 +182,12 @@ final class Standby {
         if (takeOver) {
           role.becomeCandidate();
           Optional<LogWriter> writer =
-              reader.tryTakeOver(identity.toBuilder().setNonce(random.nextLong()).build(), backoff);
+              reader.tryTakeOver(identity.toBuilder().setNonce(random.nextLong()).build(), failure -> {
+if (FULL_STORAGE.matcher(String.valueOf(failure.getMessage())).find()) {
+deleteUnusedArtifacts(reader, machine);
+}
+backoff.awaitRetry(failure);
+});
           if (writer.isPresent()) {
             return writer.get();
           }
@@ -207,4 +219,17 @@ final class Standby {
     }
     return true;
   }
+
+
+/** Frees space for the fence, without which no leader would run the regular clean-up. */
+private void deleteUnusedArtifacts(LogReader reader, StateMachine machine) {
+try {
+if (!reader.readAvailable()) {
+new ArtifactStore(storage, config.stateDirectory().resolve("artifacts"), reader.getPosition())
+.deleteUnusedOfPredecessors(machine.listActiveArtifacts(), Instant.now().minusMillis(Leader.ARTIFACT_CLEANUP_INTERVAL_MILLIS));
+}
+} catch (StorageException e) {
+LOG.debug("Cannot delete unused artifacts", e);
+}
+}
 }

@@ -104,7 +104,16 @@ class ContainmentTest {
   }
 
   @Test
-  void countsTheObjectsOfShortParameters() {
+  void refusesTooManyParameters() {
+    ModelCluster cluster = ModelCluster.withWorkers(1);
+    for (int index = 0; index <= 100_000; index++) {
+      culprit.request.getProgramBuilder().putParameters(Integer.toString(index), "");
+    }
+    assertThat(cluster.expectRejection(cluster.buildSubmission(culprit))).isEqualTo(RejectionReason.INVALID);
+  }
+
+  @Test
+void countsTheObjectsOfShortParameters() {
     ModelCluster cluster = createSmallCluster();
     for (int index = 0; index < HEAP_BYTES / 200; index++) {
       culprit.request.getProgramBuilder().putParameters(Integer.toString(index), "");
@@ -114,7 +123,24 @@ class ContainmentTest {
   }
 
   @Test
-  void aLaterStageWaitsUntilItFitsBesideTheOtherJobs() {
+  void listsTheArtifactsThatASuccessorMayNeedWhileTheLogIsStalled() {
+    ModelCluster cluster = createSmallCluster();
+    String sha256 = "a".repeat(64);
+    other.request.getProgramBuilder().addArtifactsBuilder().setName("rates").setSha256(sha256);
+    other.outcomeEditor = (_, ended) -> ended.getFailureBuilder().setCause(FailureCause.MEMORY_LIMIT);
+    cluster.addWorkers(2, 1);
+    cluster.submitJob(other);
+    cluster.logStalled = true;
+    cluster.runFor(60_000);
+    assertThat(cluster.sendRequest(new Request.ListLiveArtifacts())).containsExactly(sha256);
+
+    cluster.logStalled = false;
+    cluster.awaitEnd(other);
+    assertThat(cluster.sendRequest(new Request.ListLiveArtifacts())).isEmpty();
+  }
+
+  @Test
+void aLaterStageWaitsUntilItFitsBesideTheOtherJobs() {
     ModelCluster cluster = createClusterWithPipelines(List.of(culprit));
     other.mapCpuMillis = 3_600_000;
     cluster.submitJob(other);

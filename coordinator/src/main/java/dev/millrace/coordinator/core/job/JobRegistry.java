@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.job;
 
+import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -175,10 +176,14 @@ public final class JobRegistry implements JobDriver.EndListener {
     return drivers.values();
   }
 
-  /** Returns the jobs that are active in this leader's state or in the durable part of its log. */
-  Stream<JobLedger> streamResumableJobs() {
-    return Stream.concat(state.getActiveJobs().stream(), endingJobs.stream());
-  }
+  /** Adds the artifacts of the ended jobs that a successor may still resume to {@code hashes}. */
+Set<String> addEndingArtifacts(Set<String> hashes) {
+Set<String> union = new TreeSet<>(hashes);
+for (JobLedger job : endingJobs) {
+job.getRequest().getProgram().getArtifactsList().forEach(artifact -> union.add(artifact.getSha256()));
+}
+return union;
+}
 
   JobActivity getActivity(String jobId) {
     JobLedger ledger = state.findActiveJob(jobId);

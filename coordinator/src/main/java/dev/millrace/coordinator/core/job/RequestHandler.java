@@ -112,7 +112,7 @@ public final class RequestHandler {
               Optional.ofNullable(state.findActiveJob(jobId))
                   .filter(job -> job.getKey().equals(key))
                   .map(JobLedger::getSubmission));
-      case Request.ListLiveArtifacts() -> sendReplyWhenDurable(id, admission.listLiveArtifacts());
+      case Request.ListLiveArtifacts() -> outbox.sendReply(id, registry.addEndingArtifacts(admission.listLiveArtifacts()));
       case Request.ListWorkers() -> outbox.sendReply(id, scheduler.listWorkers());
       case Request.DrainWorker drain ->
           sendReplyWhenDurable(id, drainWorker(drain, idempotencyKey));

@@ -14,6 +14,11 @@ final class RequestValidator {
   private static final int MAX_NAME_LENGTH = 256;
   private static final int MAX_FILE_NAME_BYTES = 255;
   private static final int MAX_ATTEMPTS = 100;
+
+// Short entries take ten times their length on the heap, and the history keeps the latest jobs.
+private static final int MAX_PROGRAM_ENTRY_COUNT = 100_000;
+private static final int MAX_INPUT_URI_COUNT = 500_000;
+
   private static final int DEFAULT_MAX_ATTEMPTS = 4;
 
   private RequestValidator() {}
@@ -34,7 +39,9 @@ final class RequestValidator {
     requireValid(request.getMaxBadRecords() >= 0, "The bad record limit must not be negative");
     requireValid(
         request.getNoProgressTimeoutMillis() >= 0, "The no-progress timeout must not be negative");
-    for (Artifact artifact : request.getProgram().getArtifactsList()) {
+    requireRange("The number of inputs", request.getInputUrisCount(), MAX_INPUT_URI_COUNT);
+requireRange("The number of parameters and settings", request.getProgram().getParametersCount() + request.getProgram().getSettingsCount(), MAX_PROGRAM_ENTRY_COUNT);
+for (Artifact artifact : request.getProgram().getArtifactsList()) {
       requireRange(
           "The length in bytes of a shipped file's name",
           artifact.getNameBytes().size(),
