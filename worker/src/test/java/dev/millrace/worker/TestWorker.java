@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +48,7 @@ final class TestWorker implements AutoCloseable {
       public class ScriptedJob implements Job<String, Long> {
         static class Table { static final byte[][] ROWS = new byte[360][100_000]; }
         static class SecondTable { static final byte[][] ROWS = new byte[360][100_000]; }
+        static class LargeTable { static final byte[][] ROWS = new byte[450][100_000]; }
         static class Registries {
           static void setOnce() {
             java.net.URL.setURLStreamHandlerFactory(protocol -> null);
@@ -106,6 +108,8 @@ final class TestWorker implements AutoCloseable {
             case "pause" -> Thread.sleep(200);
             case "retain" -> Objects.requireNonNull(Table.ROWS);
             case "retain more" -> Objects.requireNonNull(SecondTable.ROWS);
+            case "retain most" -> Objects.requireNonNull(LargeTable.ROWS);
+            case "emit 80 MB" -> { for (int index = 0; index < 80_000; index++) output.emit(index + "x".repeat(1000), 1L); }
             case "leak classes" -> Buffer.CURRENT.get();
             case "print" -> System.out.println(TimeZone.getDefault().getID() + " "
                 + Locale.getDefault().equals(Locale.ROOT) + " " + java.nio.file.Path.of("\\u00e9"));
@@ -120,6 +124,7 @@ final class TestWorker implements AutoCloseable {
             case "fail!" -> throw new Exception("scripted");
             case "sleep!" -> Thread.sleep(600_000);
             case "retain!" -> Objects.requireNonNull(Table.ROWS);
+            case "retain most!" -> Objects.requireNonNull(LargeTable.ROWS);
             case "retain more!" -> Objects.equals(Table.ROWS, SecondTable.ROWS);
             default -> {}
           }
@@ -141,7 +146,10 @@ final class TestWorker implements AutoCloseable {
   private Register registration;
 
   TestWorker(Path directory, String... extraArguments) throws Exception {
-    this.extraArguments = List.of(extraArguments);
+    this.extraArguments = new ArrayList<>(List.of(extraArguments));
+    if (Stream.of(extraArguments).noneMatch(argument -> argument.startsWith("--scratch-limit"))) {
+      this.extraArguments.add("--scratch-limit=4m");
+    }
     this.directory = directory;
     ClusterKeys.generateSecretIfAbsent(directory.resolve("keys"));
     ClusterKeys keys = ClusterKeys.load(directory.resolve("keys"));
@@ -199,8 +207,12 @@ final class TestWorker implements AutoCloseable {
   }
 
   AttemptId startMap(AttemptId attempt, String input) throws IOException {
-    StoragePath path =
-        StoragePath.of(Files.writeString(Files.createTempFile(directory, "input", ""), input));
+    return startMap(
+        attempt,
+        StoragePath.of(Files.writeString(Files.createTempFile(directory, "input", ""), input)));
+  }
+
+  AttemptId startMap(AttemptId attempt, StoragePath path) throws IOException {
     FileStatus status = new RoutingStorage().findStatus(path).orElseThrow();
     InputRange.Builder range =
         InputRange.newBuilder()
@@ -259,7 +271,7 @@ final class TestWorker implements AutoCloseable {
     standby.close();
   }
 
-  private DefineJob.Builder createJob(int mapCount, JobSettings settings) throws IOException {
+  DefineJob.Builder createJob(int mapCount, JobSettings settings) throws IOException {
     return Fixtures.createJob(mapCount, 1)
         .setProgram(Program.newBuilder().putAllSettings(settings.values()))
         .setAttemptDirectoryUri(
@@ -273,8 +285,7 @@ final class TestWorker implements AutoCloseable {
             "--key-directory=" + directory.resolve("keys"),
             "--data-directory=" + directory.resolve("data"),
             "--slots=1",
-            "--task-memory=64m",
-            "--scratch-limit=4m");
+            "--task-memory=64m");
     WorkerServer started =
         WorkerMain.startServer(Stream.concat(arguments.stream(), extraArguments.stream()).toList());
     server = started;

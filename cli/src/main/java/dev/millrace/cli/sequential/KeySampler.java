@@ -4,6 +4,7 @@ import dev.millrace.cli.submit.JobDefinition;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.engine.format.SplitInput;
+import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.RangePartitioner;
@@ -39,10 +40,19 @@ final class KeySampler implements RecordSink {
   /** A prefix of a key is as good a boundary, unless many keys share it. */
   private static final int MAX_KEY_BYTES = 256;
 
+  /** Splits are longer than pieces, so their starts need more records to be representative. */
+  private static final int SPLIT_RECORD_FACTOR = 16;
+
+  /** About the most that is read of splits that emit too few records to be aborted. */
+  private static final long MAX_WHOLE_SPLIT_BYTES = 1L << 30;
+
   private final Optional<ToIntFunction<byte[]>> groupLength;
   private List<byte[]> keys = new ArrayList<>();
   private long emittedCount;
   private long stride = 1;
+
+  /** The {@link #emittedCount} at which the map is aborted. */
+  private long maxEmittedCount = Long.MAX_VALUE;
 
   private KeySampler(JobProgram program) {
     groupLength = program.findGroupLengthFunction();
@@ -71,25 +81,62 @@ final class KeySampler implements RecordSink {
 
   private static List<byte[]> sampleKeys(SequentialJob job, JobSettings settings, int reducerCount)
       throws IOException {
+    JobProgram program = job.loadProgram();
+    var sampler = new KeySampler(program);
+    long recordCount = Math.max(MIN_SAMPLED_RECORDS, (long) RECORDS_PER_PARTITION * reducerCount);
+    if (program.observesEndOfInput()) {
+      sampler.sampleSplits(job, program, SPLIT_RECORD_FACTOR * recordCount);
+    } else {
+      sampler.samplePieces(job, program, settings, recordCount);
+    }
+    return sampler.keys;
+  }
+
+  /** A mapper that may depend on the bounds of its split gets real splits, and is aborted. */
+  private void sampleSplits(SequentialJob job, JobProgram program, long recordCount)
+      throws IOException {
+    int sampleCount = Math.min(MAX_PIECE_COUNT, job.splits.size());
+    long wholeSplitBytes = 0;
+    for (int index = 0; index < sampleCount; index++) {
+      if (wholeSplitBytes > MAX_WHOLE_SPLIT_BYTES * index / sampleCount) {
+        continue;
+      }
+      int splitIndex = (int) ((long) index * job.splits.size() / sampleCount);
+      maxEmittedCount = emittedCount + recordCount / sampleCount;
+      try (SplitInput input = job.openSplit(splitIndex)) {
+        mapSample(job, program, input);
+        wholeSplitBytes += job.splits.get(splitIndex).getLength();
+      } catch (TaskFailure e) {
+        if (emittedCount < maxEmittedCount) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void samplePieces(
+      SequentialJob job, JobProgram program, JobSettings settings, long recordCount)
+      throws IOException {
     List<InputSplit> pieces =
         SplitPlanner.planSplits(
             job.manifest.files(),
             Math.max(MIN_PIECE_BYTES, job.manifest.getTotalBytes() / MAX_PIECE_COUNT));
     int pieceCount = Math.min(MAX_PIECE_COUNT, pieces.size());
-    JobProgram program = job.loadProgram();
-    var sampler = new KeySampler(program);
     for (int index = 0; index < pieceCount; index++) {
       InputSplit piece = pieces.get((int) ((long) index * pieces.size() / pieceCount));
-      long recordCount =
-          Math.max(MIN_SAMPLED_RECORDS, (long) RECORDS_PER_PARTITION * reducerCount) / pieceCount;
-      Path directory = Files.createDirectory(job.getScratchDirectory().resolve("sample-" + index));
-      // The job itself counts, saves or reports bad records.
-      var context = new TaskContext(0, reducerCount, directory, Long.MAX_VALUE, (_, _, _, _) -> {});
       try (var input = new SplitInput(job.storage, piece, settings)) {
-        program.map(context, SampleRun.limitInput(input, recordCount), sampler);
+        mapSample(job, program, SampleRun.limitInput(input, recordCount / pieceCount));
       }
     }
-    return sampler.keys;
+  }
+
+  private void mapSample(SequentialJob job, JobProgram program, InputSource input)
+      throws IOException {
+    Path directory = Files.createTempDirectory(job.getScratchDirectory(), "sample-");
+    // The job itself counts, saves or reports bad records.
+    var context =
+        new TaskContext(0, job.getReducerCount(), directory, Long.MAX_VALUE, (_, _, _, _) -> {});
+    program.map(context, input, this);
   }
 
   @Override
@@ -100,6 +147,9 @@ final class KeySampler implements RecordSink {
     for (int index = 0; index < batch.getRecordCount(); index++) {
       if (emittedCount++ % stride == 0) {
         addKey(batch.copyKey(index));
+      }
+      if (emittedCount >= maxEmittedCount) {
+        throw new TaskFailure(TaskFailure.Kind.CANCELLED, "the sample of the split is complete");
       }
     }
   }

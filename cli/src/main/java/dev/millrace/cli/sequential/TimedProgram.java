@@ -57,6 +57,11 @@ final class TimedProgram implements JobProgram {
   }
 
   @Override
+  public boolean observesEndOfInput() {
+    return program.observesEndOfInput();
+  }
+
+  @Override
   public boolean hasCombiner() {
     return program.hasCombiner();
   }

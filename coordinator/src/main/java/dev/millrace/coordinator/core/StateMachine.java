@@ -1,9 +1,5 @@
 package dev.millrace.coordinator.core;
 
-import java.util.stream.Collectors;
-import java.util.TreeSet;
-import java.util.Set;
-import dev.millrace.protocol.message.Artifact;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -13,9 +9,13 @@ import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.state.JobMarker;
 import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.JobKey;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The entry point of the core: a standby that replays records until it becomes the leader. */
@@ -58,7 +58,10 @@ public final class StateMachine {
 
   /** Returns the SHA-256 of each artifact of the active jobs, also of a log that was replayed. */
   public Set<String> listActiveArtifacts() {
-    return state.getActiveJobs().stream().flatMap(job -> job.getRequest().getProgram().getArtifactsList().stream()).map(Artifact::getSha256).collect(Collectors.toCollection(TreeSet::new));
+    return state.getActiveJobs().stream()
+        .flatMap(job -> job.getRequest().getProgram().getArtifactsList().stream())
+        .map(Artifact::getSha256)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Applies one event. {@code nowMillis} approximates Unix time and never decreases. */

@@ -55,7 +55,10 @@ public final class CoordinatorServer implements AutoCloseable {
     this.keys = keys;
     role = new Role(config);
     standby =
-        new Standby(config, keys, storage,
+        new Standby(
+            config,
+            keys,
+            storage,
             new LogDirectory(storage, config.stateDirectory().resolve("log")),
             role,
             () -> machineFactory.apply(config.core()));

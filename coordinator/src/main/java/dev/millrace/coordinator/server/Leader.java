@@ -32,7 +32,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -468,7 +467,7 @@ final class Leader implements AutoCloseable {
   private void deleteUnusedArtifacts() {
     try {
       // This also runs while the log is stalled, because the log may be waiting for their space.
-artifacts.deleteUnusedArtifacts(call(new Request.ListLiveArtifacts()));
+      artifacts.deleteUnusedArtifacts(call(new Request.ListLiveArtifacts()));
     } catch (StorageException | NotLeaderException e) {
       LOG.warn("Unused artifacts remain until the next clean-up: {}", e.getMessage());
     }

@@ -1,8 +1,5 @@
 package dev.millrace.coordinator.server;
 
-import dev.millrace.storage.Storage;
-import java.util.regex.Pattern;
-import java.time.Instant;
 import dev.millrace.coordinator.commit.ArtifactStore;
 import dev.millrace.coordinator.core.StateMachine;
 import dev.millrace.coordinator.log.LeadershipLostException;
@@ -13,14 +10,17 @@ import dev.millrace.protocol.log.LeaderInfo;
 import dev.millrace.protocol.log.LogPosition;
 import dev.millrace.protocol.security.ClusterKeys;
 import dev.millrace.storage.PathNotFoundException;
+import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageUnavailableException;
 import dev.millrace.storage.routing.RoutingStorage;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,8 +37,8 @@ final class Standby {
   private static final Logger LOG = LoggerFactory.getLogger(Standby.class);
   private static final long POLL_INTERVAL_MILLIS = 100;
 
-/** ENOSPC, EDQUOT and the quotas of HDFS. */
-private static final Pattern FULL_STORAGE = Pattern.compile("No space left|(?i:quota)");
+  /** ENOSPC, EDQUOT and the quotas of HDFS. */
+  private static final Pattern FULL_STORAGE = Pattern.compile("No space left|(?i:quota)");
 
   /** A replay that is paused across compactions can mistake a sound log for a damaged one. */
   private static final int MAX_FAILED_REPLAYS = 3;
@@ -48,7 +48,7 @@ private static final Pattern FULL_STORAGE = Pattern.compile("No space left|(?i:q
 
   private final ServerConfig config;
   private final ClusterKeys keys;
-private final Storage storage;
+  private final Storage storage;
   private final LogDirectory directory;
   private final Role role;
   private final Supplier<StateMachine> machineFactory;
@@ -59,13 +59,15 @@ private final Storage storage;
 
   Standby(
       ServerConfig config,
-      ClusterKeys keys, Storage storage, LogDirectory directory,
+      ClusterKeys keys,
+      Storage storage,
+      LogDirectory directory,
       Role role,
       Supplier<StateMachine> machineFactory) {
     this.machineFactory = machineFactory;
     this.config = config;
     this.keys = keys;
-this.storage = storage;
+    this.storage = storage;
     this.directory = directory;
     this.role = role;
   }
@@ -140,7 +142,9 @@ this.storage = storage;
   }
 
   private LogWriter followLog(
-      LogReader reader, StateMachine machine, LeaderProbe probe,
+      LogReader reader,
+      StateMachine machine,
+      LeaderProbe probe,
       PathProbes paths,
       LeaderInfo identity,
       boolean probeAtOnce,
@@ -182,12 +186,14 @@ this.storage = storage;
         if (takeOver) {
           role.becomeCandidate();
           Optional<LogWriter> writer =
-              reader.tryTakeOver(identity.toBuilder().setNonce(random.nextLong()).build(), failure -> {
-if (FULL_STORAGE.matcher(String.valueOf(failure.getMessage())).find()) {
-deleteUnusedArtifacts(reader, machine);
-}
-backoff.awaitRetry(failure);
-});
+              reader.tryTakeOver(
+                  identity.toBuilder().setNonce(random.nextLong()).build(),
+                  failure -> {
+                    if (FULL_STORAGE.matcher(String.valueOf(failure.getMessage())).find()) {
+                      deleteUnusedArtifacts(reader, machine);
+                    }
+                    backoff.awaitRetry(failure);
+                  });
           if (writer.isPresent()) {
             return writer.get();
           }
@@ -220,16 +226,18 @@ backoff.awaitRetry(failure);
     return true;
   }
 
-
-/** Frees space for the fence, without which no leader would run the regular clean-up. */
-private void deleteUnusedArtifacts(LogReader reader, StateMachine machine) {
-try {
-if (!reader.readAvailable()) {
-new ArtifactStore(storage, config.stateDirectory().resolve("artifacts"), reader.getPosition())
-.deleteUnusedOfPredecessors(machine.listActiveArtifacts(), Instant.now().minusMillis(Leader.ARTIFACT_CLEANUP_INTERVAL_MILLIS));
-}
-} catch (StorageException e) {
-LOG.debug("Cannot delete unused artifacts", e);
-}
-}
+  /** Frees space for the fence, without which no leader would run the regular clean-up. */
+  private void deleteUnusedArtifacts(LogReader reader, StateMachine machine) {
+    try {
+      if (!reader.readAvailable()) {
+        new ArtifactStore(
+                storage, config.stateDirectory().resolve("artifacts"), reader.getPosition())
+            .deleteUnusedOfPredecessors(
+                machine.listActiveArtifacts(),
+                Instant.now().minusMillis(Leader.ARTIFACT_CLEANUP_INTERVAL_MILLIS));
+      }
+    } catch (StorageException e) {
+      LOG.debug("Cannot delete unused artifacts", e);
+    }
+  }
 }

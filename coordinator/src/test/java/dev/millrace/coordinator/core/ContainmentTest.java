@@ -109,11 +109,12 @@ class ContainmentTest {
     for (int index = 0; index <= 100_000; index++) {
       culprit.request.getProgramBuilder().putParameters(Integer.toString(index), "");
     }
-    assertThat(cluster.expectRejection(cluster.buildSubmission(culprit))).isEqualTo(RejectionReason.INVALID);
+    assertThat(cluster.expectRejection(cluster.buildSubmission(culprit)))
+        .isEqualTo(RejectionReason.INVALID);
   }
 
   @Test
-void countsTheObjectsOfShortParameters() {
+  void countsTheObjectsOfShortParameters() {
     ModelCluster cluster = createSmallCluster();
     for (int index = 0; index < HEAP_BYTES / 200; index++) {
       culprit.request.getProgramBuilder().putParameters(Integer.toString(index), "");
@@ -127,7 +128,8 @@ void countsTheObjectsOfShortParameters() {
     ModelCluster cluster = createSmallCluster();
     String sha256 = "a".repeat(64);
     other.request.getProgramBuilder().addArtifactsBuilder().setName("rates").setSha256(sha256);
-    other.outcomeEditor = (_, ended) -> ended.getFailureBuilder().setCause(FailureCause.MEMORY_LIMIT);
+    other.outcomeEditor =
+        (_, ended) -> ended.getFailureBuilder().setCause(FailureCause.MEMORY_LIMIT);
     cluster.addWorkers(2, 1);
     cluster.submitJob(other);
     cluster.logStalled = true;
@@ -140,7 +142,7 @@ void countsTheObjectsOfShortParameters() {
   }
 
   @Test
-void aLaterStageWaitsUntilItFitsBesideTheOtherJobs() {
+  void aLaterStageWaitsUntilItFitsBesideTheOtherJobs() {
     ModelCluster cluster = createClusterWithPipelines(List.of(culprit));
     other.mapCpuMillis = 3_600_000;
     cluster.submitJob(other);

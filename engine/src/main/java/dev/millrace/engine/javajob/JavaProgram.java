@@ -65,6 +65,11 @@ final class JavaProgram implements JobProgram {
   }
 
   @Override
+  public boolean observesEndOfInput() {
+    return code.jobClass.hasFinishMap();
+  }
+
+  @Override
   public boolean hasCombiner() {
     return code.jobClass.hasCombiner();
   }

@@ -124,6 +124,13 @@ public record JobClass(
                         && method.getName().equals("reduce"));
   }
 
+  boolean hasFinishMap() {
+    return Arrays.stream(getJavaClass().getMethods())
+        .anyMatch(
+            method ->
+                method.getName().equals("finishMap") && method.getDeclaringClass() != Mapper.class);
+  }
+
   boolean hasSecondarySort() {
     return groupColumnCount < keyType.getColumns().size();
   }

@@ -37,8 +37,9 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
   private final int laneCount;
   private final @Nullable KeyPartitioner partitioner;
   private final RecordBatch batch;
+  private final PendingRecords pendingRecords;
 
-  /** Whether the current line may yet be skipped, so that its records must stay in the batch. */
+  /** Whether the current line may yet be skipped, so that the sink must not get its records. */
   private boolean isBatchDiscardable;
 
   private long inputRecordCount;
@@ -63,6 +64,7 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
     this.laneCount = sink.getLaneCount();
     this.partitioner = KeyPartitioner.createIfNeeded(instance);
     this.batch = new RecordBatch(context.getPartitionCount(), laneCount);
+    this.pendingRecords = new PendingRecords(context, laneCount);
     this.isBatchDiscardable = context.getBadRecords().getMaxCount() > 0;
   }
 
@@ -111,6 +113,7 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
       lineIndex = fillBatch(block, lineIndex);
       guard.suspendInterrupt();
       guard.throwIfFailed();
+      pendingRecords.flushTo(sink);
       if (batch.isFull()) {
         batch.flushTo(sink);
       }
@@ -119,7 +122,9 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
 
   /** Maps lines until the batch is full or the block ends; returns the next line's index. */
   private int fillBatch(LineBlock block, int lineIndex) {
-    for (; lineIndex < block.getLineCount() && !batch.isFull(); lineIndex++) {
+    for (;
+        lineIndex < block.getLineCount() && !batch.isFull() && !pendingRecords.hasFile();
+        lineIndex++) {
       int committedCount = batch.getRecordCount();
       inputRecordCount++;
       counters.startRecord();
@@ -127,8 +132,7 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
         job.map(block.getLine(lineIndex), this);
       } catch (Throwable thrown) {
         skipOrFail(block, lineIndex, thrown);
-        batch.truncate(committedCount);
-        counters.discardRecord();
+        discardOutput(committedCount);
       }
     }
     return lineIndex;
@@ -141,6 +145,7 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
       row = fillBatch(rows, factory, row);
       guard.suspendInterrupt();
       guard.throwIfFailed();
+      pendingRecords.flushTo(sink);
       if (batch.isFull()) {
         batch.flushTo(sink);
       }
@@ -150,7 +155,9 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
   /** Maps rows until the batch is full or {@code rows} ends; returns the next row's index. */
   private int fillBatch(RowBatch rows, RecordFactory factory, int row) {
     BatchColumn records = rows.getRecordColumn();
-    for (int rowCount = rows.getRowCount(); row < rowCount && !batch.isFull(); row++) {
+    for (int rowCount = rows.getRowCount();
+        row < rowCount && !batch.isFull() && !pendingRecords.hasFile();
+        row++) {
       int committedCount = batch.getRecordCount();
       inputRecordCount++;
       counters.startRecord();
@@ -158,8 +165,7 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
         job.map(factory.createObject(records, row), this);
       } catch (Throwable thrown) {
         skipOrFail(rows, row, thrown);
-        batch.truncate(committedCount);
-        counters.discardRecord();
+        discardOutput(committedCount);
       }
     }
     return row;
@@ -205,9 +211,28 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
     if (partitioner != null) {
       batch.setLastPartition(partition);
     }
-    if (batch.isOverfull() && !isBatchDiscardable) {
-      guard.flushBatch(batch, sink);
+    if (batch.isOverfull()) {
+      flushWithinRecord();
     }
+  }
+
+  private void flushWithinRecord() {
+    if (!isBatchDiscardable) {
+      guard.flushBatch(batch, sink);
+    } else if (pendingRecords.exceedsMemoryLimit(batch)) {
+      guard.flushBatch(batch, pendingRecords);
+    }
+  }
+
+  /** Keeps the {@code committedCount} records that the batch held before the skipped record. */
+  private void discardOutput(int committedCount) {
+    if (pendingRecords.hasFile()) {
+      pendingRecords.truncate(committedCount);
+      batch.truncate(0);
+    } else {
+      batch.truncate(committedCount);
+    }
+    counters.discardRecord();
   }
 
   @Override

@@ -79,6 +79,11 @@ final class ReloadingProgram implements JobProgram {
   }
 
   @Override
+  public boolean observesEndOfInput() {
+    return getProgram().observesEndOfInput();
+  }
+
+  @Override
   public boolean hasCombiner() {
     return hasCombiner;
   }

@@ -43,6 +43,7 @@ public final class PythonProgram implements JobProgram {
           "millrace_codec.py",
           "millrace_context.py",
           "millrace_csv.py",
+          "millrace_frames.py",
           "millrace_hash.py",
           "millrace_loader.py",
           "millrace_pickle.py",

@@ -29,15 +29,18 @@ import types
 from millrace_codec import UnsupportedKeyError, decode_key, encode_key, format_row
 from millrace_context import Context, Parameters, Values
 from millrace_csv import FileLayout
+from millrace_frames import PendingFrames, ScratchFileError
 from millrace_loader import check_declarations, load_module
 from millrace_pickle import pickle_value
 
 FRAME_HEADER = struct.Struct("<cI")
 RECORD_BOUNDS = struct.Struct("<II")
-PARTS_PER_FRAME = 512
+FRAME_BYTES = 64 << 10
+OBJECT_BYTES = 96  # The memory of a buffered pair or row, apart from its content.
 KEY_SUFFIX_END = b"K"  # A pickle ends with a period.
 BLANK_ROW = False  # In place of the text of a row that is a record unless map raises.
 RUNTIME_DIRECTORY = os.path.dirname(os.path.abspath(__file__))
+PENDING_FRAME_FILE = os.path.join(RUNTIME_DIRECTORY, "pending-frames")
 RESOURCE_ERRNOS = (  # As in ResourceErrors.java.
     errno.EAGAIN,
     errno.EDQUOT,
@@ -87,9 +90,10 @@ class Task:
             lengths = struct.unpack(f"<{count}I", read(4 * count))
             yield list(map(io.BytesIO(read(sum(lengths))).read, lengths))
 
-    def write_frame(self, frame_type, parts):
-        self.sink.write(struct.pack(f"<cI{len(parts)}I", frame_type, len(parts), *map(len, parts)))
-        self.sink.write(b"".join(parts))
+    def write_frame(self, frame_type, parts, sink=None):
+        sink = sink or self.sink
+        sink.write(struct.pack(f"<cI{len(parts)}I", frame_type, len(parts), *map(len, parts)))
+        sink.write(b"".join(parts))
 
     def report_progress(self):
         """Resets the no-progress timeout, which cannot see what stays in a buffer."""
@@ -224,6 +228,7 @@ class Task:
         context, output = self.context, self.output
         append = output.append
         encode_row = self.encode_row
+        output_bytes, pending = 0, None
         for offset, line, row in self.track_progress(records):
             committed_length = len(output)
             try:
@@ -239,24 +244,42 @@ class Task:
                         raise TypeError(f"map must yield (key, value) tuples, not {pair!r:.200}")
                     if encode_row:
                         try:
-                            output += encode_row(*pair)
+                            output += (parts := encode_row(*pair))
                         except Exception as error:
                             if self.may_skip(line):
                                 collections.deque(pairs, 0)  # map may still reject the record.
                             raise UnwritableRowError from error
+                        output_bytes += sum(map(len, parts), OBJECT_BYTES)
                     else:
                         append(key := encode_key(pair[0]))
-                        append(pickle_value(pair[1]))
+                        append(value := pickle_value(pair[1]))
+                        output_bytes += len(key) + len(value) + OBJECT_BYTES
                         if type(key) is not bytes:
                             output[-1] += create_key_suffix(pair[0])
-                    if len(output) >= PARTS_PER_FRAME and not self.may_skip(line):
-                        self.flush_output()
+                    if output_bytes >= FRAME_BYTES:
+                        if self.may_skip(line):
+                            pending = pending or PendingFrames(PENDING_FRAME_FILE)
+                            self.defer_output(committed_length, pending)
+                        else:
+                            self.flush_output()
+                        committed_length = output_bytes = 0
+                if pending:
+                    pending.copy_to(self.sink)
+            except ScratchFileError as error:
+                raise TaskFailure("Cannot buffer the output of map") from error
             except Exception as error:
                 del output[committed_length:]
                 self.skip_record(offset, line, row, error)
+            pending = None
             if context.pending_counts:
                 self.commit_counts()
         self.flush_output()
+
+    def defer_output(self, committed_length, pending):
+        """Sends the output of earlier records, and moves that of the current one to pending."""
+        self.write_frame(self.output_type, self.output[:committed_length])
+        self.write_frame(self.output_type, self.output[committed_length:], pending)
+        self.output.clear()
 
     def may_skip(self, line):
         return self.remaining_bad_records or line is BLANK_ROW
@@ -295,6 +318,7 @@ class Task:
 
     def reduce_groups(self, function, phase):
         get_values = operator.itemgetter(slice(1, None))
+        output_bytes = 0
         for encoded_key, frames in itertools.groupby(self.frames, operator.itemgetter(0)):
             first_frame = next(frames)
             key, key_suffix = restore_key(*first_frame[:2])
@@ -305,11 +329,14 @@ class Task:
                 for result in to_results(function(key, Values(self.track_progress(values)))):
                     self.report_progress()
                     if phase == "combine":
-                        self.output += encoded_key, pickle_value(result) + key_suffix
+                        parts = encoded_key, pickle_value(result) + key_suffix
                     else:
-                        self.output += self.encode_row(key, result)
-                    if len(self.output) >= PARTS_PER_FRAME:
+                        parts = self.encode_row(key, result)
+                    self.output += parts
+                    output_bytes += sum(map(len, parts), OBJECT_BYTES)
+                    if output_bytes >= FRAME_BYTES:
                         self.flush_output()
+                        output_bytes = 0
             except Exception as error:
                 raise TaskFailure(f"{phase} failed for key {key!r:.200}") from error
 

@@ -83,6 +83,7 @@ final class ExecutorSession {
       verifiedTasks.addAll(group.taskIds);
     }
     holdsMemory = true;
+    group.minimizesMemory = job.memoryLimitedKinds.contains(group.getId().getKind());
     forwardLocations(group);
     process.send(
         ExecutorCommand.newBuilder()
@@ -91,6 +92,7 @@ final class ExecutorSession {
                     .setStart(group.start)
                     .addAllMembers(group.members.stream().map(member -> member.definition).toList())
                     .setRepeated(group.isRepeated)
+                    .setMinimizesMemory(group.minimizesMemory)
                     .setJobDirectory(job.disks.assignPaths(group.getId()).directory().toString())
                     .setStorageTokens(
                         Objects.requireNonNullElse(job.storageTokens, ByteString.empty()))));

@@ -38,6 +38,9 @@ final class LocalGroup {
   /** Whether it is being run a second time, because others may have exhausted the executor. */
   boolean isRepeated;
 
+  /** Whether its executor was told to use minimal buffers. */
+  boolean minimizesMemory;
+
   /** How long the executor has kept running it since its last member was cancelled. */
   long cancelledMillis;
 

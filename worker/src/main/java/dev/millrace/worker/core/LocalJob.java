@@ -6,8 +6,10 @@ import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.storage.identity.OsAccount;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What this worker holds for one job. */
@@ -36,6 +38,9 @@ final class LocalJob {
   @Nullable ByteString storageTokens;
 
   long nextCredentialRequestNanos;
+
+  /** The kinds of task that have exceeded their memory here, and since get minimal buffers. */
+  final Set<TaskKind> memoryLimitedKinds = EnumSet.noneOf(TaskKind.class);
 
   int preparationCount;
   boolean isPrepared;

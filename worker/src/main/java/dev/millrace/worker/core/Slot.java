@@ -366,7 +366,7 @@ final class Slot implements ExecutorStarter.Listener {
                 .setBlockedNanos(report.getBlockedNanos()));
       }
       case FAILURE -> {
-        if (state == State.KILLED || isCausedByGroup(current, report.getFailure())) {
+        if (state == State.KILLED || mayPassIfRepeated(current, report.getFailure())) {
           member.pendingFailure = report.getFailure(); // Until the exit it can still write files.
           current.current = member;
           killExecutor();
@@ -407,8 +407,11 @@ final class Slot implements ExecutorStarter.Listener {
                 output,
                 environment.executors().isPermanentlyFailing(),
                 heapBytes != defaultHeapBytes);
+    if (failure.getCause() == FailureCause.MEMORY_LIMIT) {
+      current.job.memoryLimitedKinds.add(current.getId().getKind());
+    }
     boolean isRepeated =
-        (isCausedByGroup(current, failure)
+        (mayPassIfRepeated(current, failure)
                 || (failure.getCause() == FailureCause.MEMORY_LIMIT && hasRunOtherJobs))
             && current.listRunningMembers().contains(cause);
     failMembers(
@@ -420,6 +423,14 @@ final class Slot implements ExecutorStarter.Listener {
       current.isRepeated = true;
       cause.pendingFailure = null;
     }
+  }
+
+  /** The engine's buffers share the heap with user code, so a repetition uses minimal ones. */
+  private static boolean mayPassIfRepeated(LocalGroup current, AttemptFailure failure) {
+    return isCausedByGroup(current, failure)
+        || (failure.getCause() == FailureCause.MEMORY_LIMIT
+            && !current.minimizesMemory
+            && !current.isRepeated);
   }
 
   /** Returns whether a member may pass alone, because the others' segments count toward a limit. */

@@ -154,7 +154,9 @@ final class RunningGroup implements PartitionFetcher.Listener {
             id.getTaskIndex(),
             definition.getReducerCount(),
             StoragePath.parse(definition.getAttemptDirectoryUri()).resolve(stagedFileName),
-            command.getStart().getVerifiesPrefix() && id.equals(command.getStart().getAttempt()));
+            command.getStart().getVerifiesPrefix()
+                && !command.getMinimizesMemory()
+                && id.equals(command.getStart().getAttempt()));
     if (id.getKind() == TaskKind.MAP) {
       InputSplit split = TaskMessages.toSplit(command.getStart().getSplitList());
       return current.computeResult(

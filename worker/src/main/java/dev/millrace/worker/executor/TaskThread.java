@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs attempts and unloads ended jobs, in order, on the one thread that calls user code. */
 final class TaskThread {
   private static final long HEAP_RESERVE_BYTES = 256L << 20;
+  private static final int HEAP_BYTES_PER_MINIMAL_BUDGET_BYTE = 32;
   private static final long HEAP_SLACK_BYTES = 16L << 20;
   private static final Duration WARM_UP_DELAY = Duration.ofSeconds(1);
 
@@ -67,6 +68,7 @@ final class TaskThread {
   private final Set<ExecutorJob> openJobs = new HashSet<>();
   private boolean needsWarmUp;
   private TaskMemory memory;
+  private boolean minimizesMemory;
   private boolean hasRunSinceCleanup;
   private final AtomicReference<@Nullable RunningGroup> latestGroup = new AtomicReference<>();
 
@@ -79,7 +81,7 @@ final class TaskThread {
     this.settings = settings;
     this.reports = reports;
     this.taskOutput = taskOutput;
-    memory = createMemory(settings);
+    memory = createMemory(settings, minimizesMemory);
     needsWarmUp = settings.getWarmsUp();
     warmUp =
         new WarmUp(
@@ -174,9 +176,12 @@ final class TaskThread {
   }
 
   /** Leaves the rest of the heap to user code, large records and the young generation. */
-  private static TaskMemory createMemory(ExecutorSettings settings) {
+  private static TaskMemory createMemory(ExecutorSettings settings, boolean isMinimal) {
     long heapBytes = settings.getTaskMemoryBytes();
-    return new TaskMemory(Math.max(heapBytes * 2 / 5, (heapBytes - HEAP_RESERVE_BYTES) * 4 / 5));
+    return new TaskMemory(
+        isMinimal
+            ? heapBytes / HEAP_BYTES_PER_MINIMAL_BUDGET_BYTE
+            : Math.max(heapBytes * 2 / 5, (heapBytes - HEAP_RESERVE_BYTES) * 4 / 5));
   }
 
   private void runActions() {
@@ -212,6 +217,10 @@ final class TaskThread {
     openJobs.add(group.job);
     leakDetector.findConflict(group.job).ifPresent(this::waitForReplacement);
     hasRunSinceCleanup = true;
+    if (minimizesMemory != group.command.getMinimizesMemory()) {
+      minimizesMemory = group.command.getMinimizesMemory();
+      memory = createMemory(settings, minimizesMemory);
+    }
     monitor.setGroup(group);
     boolean canContinue = true;
     for (RunningAttempt member : group.members) {
@@ -336,7 +345,7 @@ final class TaskThread {
   }
 
   private Optional<String> releaseBuffersAndFindLeak() {
-    memory = createMemory(settings);
+    memory = createMemory(settings, minimizesMemory);
     return leakDetector.findLeakedMemory(heapTrimmer.collectGarbage());
   }
 

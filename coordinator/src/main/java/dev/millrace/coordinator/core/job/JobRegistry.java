@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core.job;
 
-import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -27,9 +26,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and ends jobs. */
@@ -177,13 +176,16 @@ public final class JobRegistry implements JobDriver.EndListener {
   }
 
   /** Adds the artifacts of the ended jobs that a successor may still resume to {@code hashes}. */
-Set<String> addEndingArtifacts(Set<String> hashes) {
-Set<String> union = new TreeSet<>(hashes);
-for (JobLedger job : endingJobs) {
-job.getRequest().getProgram().getArtifactsList().forEach(artifact -> union.add(artifact.getSha256()));
-}
-return union;
-}
+  Set<String> addEndingArtifacts(Set<String> hashes) {
+    Set<String> union = new TreeSet<>(hashes);
+    for (JobLedger job : endingJobs) {
+      job.getRequest()
+          .getProgram()
+          .getArtifactsList()
+          .forEach(artifact -> union.add(artifact.getSha256()));
+    }
+    return union;
+  }
 
   JobActivity getActivity(String jobId) {
     JobLedger ledger = state.findActiveJob(jobId);

@@ -112,7 +112,8 @@ public final class RequestHandler {
               Optional.ofNullable(state.findActiveJob(jobId))
                   .filter(job -> job.getKey().equals(key))
                   .map(JobLedger::getSubmission));
-      case Request.ListLiveArtifacts() -> outbox.sendReply(id, registry.addEndingArtifacts(admission.listLiveArtifacts()));
+      case Request.ListLiveArtifacts() ->
+          outbox.sendReply(id, registry.addEndingArtifacts(admission.listLiveArtifacts()));
       case Request.ListWorkers() -> outbox.sendReply(id, scheduler.listWorkers());
       case Request.DrainWorker drain ->
           sendReplyWhenDurable(id, drainWorker(drain, idempotencyKey));

@@ -15,9 +15,9 @@ final class RequestValidator {
   private static final int MAX_FILE_NAME_BYTES = 255;
   private static final int MAX_ATTEMPTS = 100;
 
-// Short entries take ten times their length on the heap, and the history keeps the latest jobs.
-private static final int MAX_PROGRAM_ENTRY_COUNT = 100_000;
-private static final int MAX_INPUT_URI_COUNT = 500_000;
+  // Short entries take ten times their length on the heap, and the history keeps the latest jobs.
+  private static final int MAX_PROGRAM_ENTRY_COUNT = 100_000;
+  private static final int MAX_INPUT_URI_COUNT = 500_000;
 
   private static final int DEFAULT_MAX_ATTEMPTS = 4;
 
@@ -40,8 +40,11 @@ private static final int MAX_INPUT_URI_COUNT = 500_000;
     requireValid(
         request.getNoProgressTimeoutMillis() >= 0, "The no-progress timeout must not be negative");
     requireRange("The number of inputs", request.getInputUrisCount(), MAX_INPUT_URI_COUNT);
-requireRange("The number of parameters and settings", request.getProgram().getParametersCount() + request.getProgram().getSettingsCount(), MAX_PROGRAM_ENTRY_COUNT);
-for (Artifact artifact : request.getProgram().getArtifactsList()) {
+    requireRange(
+        "The number of parameters and settings",
+        request.getProgram().getParametersCount() + request.getProgram().getSettingsCount(),
+        MAX_PROGRAM_ENTRY_COUNT);
+    for (Artifact artifact : request.getProgram().getArtifactsList()) {
       requireRange(
           "The length in bytes of a shipped file's name",
           artifact.getNameBytes().size(),
