@@ -110,6 +110,9 @@ public final class OutputPermissions {
         entry -> {
           FileStatus template = findTemplate(entry.getKey(), entry.getValue().isDirectory());
           storage.copyReplication(template.path(), entry.getValue().path());
+          if (entry.getKey().isEmpty() || oldOutput.directories().containsKey(entry.getKey())) {
+            storage.copyDirectoryAttributes(template.path(), entry.getValue().path());
+          }
           copyPermissions(template, entry.getValue());
         });
     storage.syncDirectory(directory);

@@ -136,6 +136,13 @@ public interface Storage extends AutoCloseable {
   default void copyReplication(StoragePath source, StoragePath target) throws StorageException {}
 
   /**
+   * Gives the directory {@code target} the {@code user.*} attributes of {@code source}, and its
+   * HDFS quotas if this user may set quotas.
+   */
+  default void copyDirectoryAttributes(StoragePath source, StoragePath target)
+      throws StorageException {}
+
+  /**
    * Atomically and durably creates {@code file} with {@code content}. Failures are those of {@link
    * #publishIfAbsent}. A crash can leave a temporary sibling whose name starts with a dot.
    */

@@ -2,6 +2,7 @@ package dev.millrace.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
@@ -112,6 +113,20 @@ class FileStorageTest extends StorageContract {
 
     assertThatThrownBy(() -> storage.createDirectory(root.resolve("loop")))
         .hasMessageContaining("Too many levels");
+  }
+
+  @Test
+  void aReplacementKeepsTheAttributesOfItsDirectory() throws IOException {
+    assumeTrue(Files.getFileStore(directory).supportsFileAttributeView("user"));
+    commitFiles(0022, "part-00000");
+    Files.setAttribute(directory.resolve("table"), "user:retention", new byte[] {7});
+    Files.setAttribute(directory.resolve("table"), "user:empty", new byte[0]);
+
+    commitFiles(0022, "part-00000");
+
+    assertThat(Files.readAttributes(directory.resolve("table"), "user:*"))
+        .containsEntry("retention", new byte[] {7})
+        .containsKey("empty");
   }
 
   @Test

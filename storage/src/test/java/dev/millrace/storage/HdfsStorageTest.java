@@ -25,6 +25,8 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CreateFlag;
+import org.apache.hadoop.fs.StorageType;
+import org.apache.hadoop.fs.XAttrSetFlag;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.ViewDistributedFileSystem;
 import org.apache.hadoop.security.UserGroupInformation;
@@ -118,6 +120,29 @@ class HdfsStorageTest extends StorageContract {
         .isInstanceOf(StorageOverflowException.class);
     assertThatThrownBy(() -> storage.createDirectory(attempts.resolve("b")))
         .isInstanceOf(StorageOverflowException.class);
+  }
+
+  @Test
+  void aReplacementKeepsTheAttributesAndQuotasOfItsDirectories() throws IOException {
+    commitFiles(0022, "day=1/part-00000");
+    String table = root.resolve("table").path();
+    try (var client = new DFSClient(URI.create(hdfs.getRoot().toString()), new Configuration())) {
+      client.setXAttr(
+          table + "/day=1", "user.retention", new byte[] {7}, EnumSet.of(XAttrSetFlag.CREATE));
+      client.getNamenode().setQuota(table, 100, Long.MAX_VALUE, null);
+      client.getNamenode().setQuota(table, Long.MAX_VALUE, 1 << 30, StorageType.SSD);
+
+      commitFiles(0022, "day=1/part-00000", "day=2/part-00000");
+
+      assertThat(client.getXAttrs(table + "/day=1"))
+          .containsEntry("user.retention", new byte[] {7});
+      assertThat(client.getXAttrs(table + "/day=2")).isEmpty();
+      assertThat(client.getNamenode().getQuotaUsage(table).getQuota()).isEqualTo(100);
+      assertThat(client.getNamenode().getQuotaUsage(table).getTypeQuota(StorageType.SSD))
+          .isEqualTo(1 << 30);
+      assertThat(client.getNamenode().getQuotaUsage(table).getTypeQuota(StorageType.DISK))
+          .isEqualTo(-1);
+    }
   }
 
   private void setQuota(long nameCount, long spaceBytes) throws IOException {

@@ -4,6 +4,7 @@ import static dev.millrace.storage.file.FileErrors.translateException;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.storage.FileStatus;
+import dev.millrace.storage.IoErrors;
 import dev.millrace.storage.OverflowDetector;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
@@ -16,6 +17,7 @@ import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -25,6 +27,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.UserDefinedFileAttributeView;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -233,6 +236,25 @@ public final class FileStorage implements Storage {
           || LinuxAttributes.isOwnedByCaller(toLocalPath(directory));
     } catch (IOException e) {
       throw translateException(directory, e);
+    }
+  }
+
+  @Override
+  public void copyDirectoryAttributes(StoragePath source, StoragePath target)
+      throws StorageException {
+    var sourceView =
+        Files.getFileAttributeView(toLocalPath(source), UserDefinedFileAttributeView.class);
+    try {
+      for (String name : sourceView.list()) {
+        ByteBuffer value = ByteBuffer.allocate(sourceView.size(name));
+        sourceView.read(name, value);
+        Files.getFileAttributeView(toLocalPath(target), UserDefinedFileAttributeView.class)
+            .write(name, value.flip());
+      }
+    } catch (IOException e) {
+      if (!IoErrors.getReason(e).endsWith("Operation not supported")) {
+        throw translateException(source, e);
+      }
     }
   }
 

@@ -2,12 +2,16 @@ package dev.millrace.storage.hdfs;
 
 import dev.millrace.storage.StorageException;
 import java.io.IOException;
+import java.util.Map;
 import org.apache.hadoop.fs.BlockStoragePolicySpi;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.QuotaUsage;
+import org.apache.hadoop.fs.StorageType;
 import org.apache.hadoop.fs.permission.FsAction;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.QuotaExceededException;
+import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.security.AccessControlException;
 
 /** The NameNode calls that only the replacement of an output needs. */
@@ -46,6 +50,40 @@ final class HdfsReplacement {
           "Cannot keep the replication %d of %s: %s"
               .formatted(expected.getReplication(), source, e.getMessage()),
           e);
+    }
+  }
+
+  static void copyDirectoryAttributes(DistributedFileSystem fileSystem, Path source, Path target)
+      throws IOException {
+    for (Map.Entry<String, byte[]> attribute : readAttributes(fileSystem, source).entrySet()) {
+      if (attribute.getKey().startsWith("user.")) {
+        fileSystem.setXAttr(target, attribute.getKey(), attribute.getValue());
+      }
+    }
+    try {
+      QuotaUsage quotas = fileSystem.getQuotaUsage(source); // An absent quota is -1.
+      if (quotas.getQuota() >= 0 || quotas.getSpaceQuota() >= 0) {
+        fileSystem.setQuota(target, quotas.getQuota(), quotas.getSpaceQuota());
+      }
+      for (StorageType type : StorageType.getTypesSupportingQuota()) {
+        if (quotas.isTypeQuotaSet() && quotas.getTypeQuota(type) >= 0) {
+          fileSystem.setQuotaByStorageType(target, type, quotas.getTypeQuota(type));
+        }
+      }
+    } catch (AccessControlException _) {
+      // Only a superuser may set quotas.
+    }
+  }
+
+  private static Map<String, byte[]> readAttributes(DistributedFileSystem fileSystem, Path path)
+      throws IOException {
+    try {
+      return fileSystem.getXAttrs(path);
+    } catch (RemoteException e) {
+      if (String.valueOf(e.getMessage()).startsWith("The XAttr operation has been rejected")) {
+        return Map.of(); // dfs.namenode.xattrs.enabled is false.
+      }
+      throw e;
     }
   }
 }

@@ -265,6 +265,16 @@ public final class HdfsStorage implements Storage {
   }
 
   @Override
+  public void copyDirectoryAttributes(StoragePath source, StoragePath target)
+      throws StorageException {
+    runHadoop(
+        source,
+        () ->
+            HdfsReplacement.copyDirectoryAttributes(
+                fileSystem, toHadoopPath(source), toHadoopPath(target)));
+  }
+
+  @Override
   public void publishFile(StoragePath file, byte[] content) throws StorageException {
     StoragePath temporary = file.getParent().resolve(".temporary-" + UUID.randomUUID());
     StorageOutput output = createFile(temporary);

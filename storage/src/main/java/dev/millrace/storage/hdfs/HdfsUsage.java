@@ -6,10 +6,13 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.ContentSummary;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FsStatus;
+import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RemoteIterator;
 
 /** Measures a directory after a write that HDFS may have refused for lack of room. */
 final class HdfsUsage {
@@ -24,6 +27,10 @@ final class HdfsUsage {
 
   /** The messages are the same when the DataNodes are full and when they are down. */
   private static final Pattern NO_DATANODE = Pattern.compile("could only be|DataNodes can store");
+
+  /** A DataNode that is only full accepts a connection and answers. */
+  private static final Pattern UNREACHABLE_DATANODE =
+      Pattern.compile("\\.(Connect|NoRouteToHost|\\w+Timeout)Exception");
 
   private HdfsUsage() {}
 
@@ -53,18 +60,43 @@ final class HdfsUsage {
       return Optional.of(
           StorageUsage.ofBytes(measureBytes(fileSystem, path), 0, 0, typeQuota.group(1)));
     }
-    if (!NO_DATANODE.matcher(HdfsErrors.removePaths(failure, directory)).find()) {
+    String reason = HdfsErrors.removePaths(failure, directory);
+    if (!NO_DATANODE.matcher(reason).find() || UNREACHABLE_DATANODE.matcher(reason).find()) {
       return Optional.empty();
     }
     FsStatus status = fileSystem.getStatus();
-    return status.getCapacity() == 0
+    if (status.getCapacity() == 0) {
+      return Optional.empty();
+    }
+    StorageUsage usage =
+        StorageUsage.ofBytes(
+            measureBytes(fileSystem, path),
+            status.getUsed() + status.getRemaining(),
+            status.getRemaining(),
+            "/");
+    return usage.isFilledByDirectory() && hasOnlyOneDataNode(fileSystem, path)
         ? Optional.empty()
-        : Optional.of(
-            StorageUsage.ofBytes(
-                measureBytes(fileSystem, path),
-                status.getUsed() + status.getRemaining(),
-                status.getRemaining(),
-                "/"));
+        : Optional.of(usage);
+  }
+
+  /**
+   * Returns whether the blocks below {@code directory}, which were synced on two DataNodes, are now
+   * on at most one. The file system's status counts only the room of live DataNodes.
+   */
+  private static boolean hasOnlyOneDataNode(FileSystem fileSystem, Path directory)
+      throws IOException {
+    boolean hasReplicatedBlock = false;
+    for (RemoteIterator<LocatedFileStatus> files = fileSystem.listFiles(directory, true);
+        files.hasNext(); ) {
+      LocatedFileStatus file = files.next();
+      for (BlockLocation block : file.getBlockLocations()) {
+        if (block.getHosts().length > 1) {
+          return false;
+        }
+        hasReplicatedBlock |= file.getReplication() > 1;
+      }
+    }
+    return hasReplicatedBlock;
   }
 
   private static long measureBytes(FileSystem fileSystem, Path directory) throws IOException {

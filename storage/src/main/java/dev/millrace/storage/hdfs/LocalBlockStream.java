@@ -7,7 +7,9 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.hdfs.server.datanode.BlockMetadataHeader;
 import org.apache.hadoop.util.DataChecksum;
 
@@ -19,6 +21,7 @@ final class LocalBlockStream extends BulkInputStream {
   private static final int POSIX_FADV_WILLNEED = 3;
 
   private final Path blockFile;
+  private final Path checksumFile;
   private final FileChannel data;
   private final DataChecksum checksum;
   private final int chunkBytes;
@@ -29,6 +32,7 @@ final class LocalBlockStream extends BulkInputStream {
 
   LocalBlockStream(Path blockFile, Path checksumFile, FileRange range) throws IOException {
     this.blockFile = blockFile;
+    this.checksumFile = checksumFile;
     offset = range.offset();
     endOffset = range.getEnd();
     try (FileChannel channel = FileChannel.open(checksumFile)) {
@@ -93,7 +97,14 @@ final class LocalBlockStream extends BulkInputStream {
     readFully(data, target.duplicate(), chunkOffset);
     checksums.position(
         (int) (chunkOffset / chunkBytes - firstChunkIndex) * checksum.getChecksumSize());
-    checksum.verifyChunkedSums(target, checksums, blockFile.toString(), chunkOffset);
+    try {
+      checksum.verifyChunkedSums(target, checksums, blockFile.toString(), chunkOffset);
+    } catch (ChecksumException e) {
+      // An append renames the checksum file, and then extends the last chunk.
+      throw Files.notExists(checksumFile)
+          ? new IOException("the replica " + blockFile + " changed during the read", e)
+          : e;
+    }
   }
 
   private void readFully(FileChannel channel, ByteBuffer target, long position) throws IOException {

@@ -152,6 +152,12 @@ public final class RoutingStorage implements Storage {
   }
 
   @Override
+  public void copyDirectoryAttributes(StoragePath source, StoragePath target)
+      throws StorageException {
+    selectStorage(source).copyDirectoryAttributes(source, target);
+  }
+
+  @Override
   public void publishFile(StoragePath file, byte[] content) throws StorageException {
     selectStorage(file).publishFile(file, content);
   }

@@ -9,12 +9,14 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Random;
 import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.hdfs.server.datanode.BlockMetadataHeader;
 import org.apache.hadoop.util.DataChecksum;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,6 +60,19 @@ class LocalBlockStreamTest {
   void detectsATruncatedBlockFile(int length) throws IOException {
     Files.write(directory.resolve("block"), Arrays.copyOf(content, length));
     assertThatThrownBy(() -> readRange(1_000, content.length)).isInstanceOf(EOFException.class);
+  }
+
+  @Test
+  void appendDuringTheReadIsNoCorruption() throws IOException {
+    Path blockFile = directory.resolve("block");
+    try (var input =
+        new LocalBlockStream(
+            blockFile, directory.resolve("meta"), new FileRange(0, content.length))) {
+      Files.move(directory.resolve("meta"), directory.resolve("meta-of-next-generation"));
+      Files.write(blockFile, new byte[] {1}, StandardOpenOption.APPEND);
+
+      assertThatThrownBy(input::readAllBytes).isExactlyInstanceOf(IOException.class);
+    }
   }
 
   private void writeChecksums(DataChecksum.Type type, int chunkBytes) throws IOException {

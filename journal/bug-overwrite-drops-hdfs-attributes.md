@@ -1,0 +1,16 @@
+# An overwrite dropped quotas and extended attributes
+
+Found by a model testing the tools of operators. The output lost its name quota and `user.retention` without a message.
+
+**Cause.** Only permissions were copied to the new output.
+
+**Fix.** Each directory whose path existed gets the old one's `user.*` attributes, on `file:` too, and its HDFS quotas. The
+storage policy is copied [with the replication](bug-hdfs-overwrite-lowers-replication.md).
+
+**Limits.** HDFS lets only a superuser set a quota, so another user's replacement still has none. Failing that user's finished job
+would protect no data. The attributes of files are not copied, because they often describe the old content.
+
+**Test.** `HdfsStorageTest.aReplacementKeepsTheAttributesAndQuotasOfItsDirectories` and
+`FileStorageTest.aReplacementKeepsTheAttributesOfItsDirectory`.
+
+**Cost.** Two more NameNode calls for each replaced directory. Not timed.
