@@ -19,4 +19,4 @@ fastest of two or more repetitions predicts over 1 s for that, the result is inc
 **Test.** `PrefixVerifierTest`, `KeySamplingTest`.
 
 **Cost.** One whole task runs twice if such a mapper flushes nothing within 16 blocks, or if a slow reducer has few rows. Its `--total-order` ranges differ from those of earlier releases, and
-are less even for few, long, sorted splits. Not timed.
+are less even for few, long, sorted splits. A trial no longer compares what such a mapper writes at the end of its split; as for its later records, only `--verify all` is sure to. Not timed.

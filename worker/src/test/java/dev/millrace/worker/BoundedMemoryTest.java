@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs tasks whose data exceeds what the executor's heap of 64 MiB has free. */
 class BoundedMemoryTest {
@@ -71,26 +73,30 @@ class BoundedMemoryTest {
     assertThat(runReduce(job).getResult().getOutputs(0).getLength()).isEqualTo(140L * 500_003);
   }
 
-  /** pyarrow wrote the file, whose column holds 1,000 times one value of 70,000 bytes. */
-  @Test
-  void pythonReadsParquetRowsThatShareALongValue() throws Exception {
+  /**
+   * pyarrow wrote 1,000 times one value of 70,000 bytes, with a dictionary and as DELTA_BYTE_ARRAY.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"page", "delta"})
+  void pythonReadsParquetRowsThatShareALongValue(String column) throws Exception {
     DefineJob.Builder builder =
         worker.createJob(
             1,
             PythonProgram.addColumns(
-                PythonProgram.createSettings("job.py", false), List.of("TEXT required page")));
+                PythonProgram.createSettings("job.py", false), List.of("TEXT required " + column)));
     worker.addArtifact(
         builder,
         "job.py",
         """
-        INPUT_COLUMNS = {"page": str}
+        INPUT_COLUMNS = {"%1$s": str}
 
         def map(row):
-            yield len(row["page"]), 1
+            yield len(row["%1$s"]), 1
 
         def reduce(length, counts):
             yield sum(counts)
         """
+            .formatted(column)
             .getBytes(UTF_8));
     DefineJob job = worker.defineJob(builder);
     Path file = Path.of(requireNonNull(getClass().getResource("long-values.parquet")).toURI());

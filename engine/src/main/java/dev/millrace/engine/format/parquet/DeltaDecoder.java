@@ -48,6 +48,22 @@ final class DeltaDecoder extends ValueDecoder {
     return lengths;
   }
 
+  /** Consumes up to {@code maxCount} values, and returns the greatest, or 0 if that is greater. */
+  long findMaxValue(int maxCount) {
+    var values = new long[Math.min(maxCount, ParquetReader.BATCH_ROW_COUNT)];
+    long maxValue = 0;
+    for (long remaining = Math.min(maxCount, remainingCount);
+        remaining > 0;
+        remaining -= values.length) {
+      int count = (int) Math.min(remaining, values.length);
+      decodeValues(values, 0, count);
+      for (int index = 0; index < count; index++) {
+        maxValue = Math.max(maxValue, values[index]);
+      }
+    }
+    return maxValue;
+  }
+
   @Override
   void decodeValues(long[] values, int start, int count) {
     InvalidParquetException.check(count <= remainingCount, "a page ends before its last value");

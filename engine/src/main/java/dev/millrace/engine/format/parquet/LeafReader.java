@@ -73,12 +73,13 @@ final class LeafReader {
   int getAvailableRowCount() throws IOException {
     checkRowCount(pages.findEntries());
     if (leaf.repetitionLevel == 0) {
-      return pages.remainingCount;
+      return Math.min(pages.remainingCount, pages.maxBatchEntryCount);
     }
     fillLookahead();
     int rowCount = 0;
+    int end = Math.min(lookaheadEnd, lookaheadStart + 1 + pages.maxBatchEntryCount);
     for (int index = lookaheadStart + 1;
-        index < lookaheadEnd && rowCount < ParquetReader.BATCH_ROW_COUNT;
+        index < end && rowCount < ParquetReader.BATCH_ROW_COUNT;
         index++) {
       rowCount += lookahead[index] == 0 ? 1 : 0;
     }

@@ -15,7 +15,13 @@ final class PageSequence {
   private static final byte[] NO_BYTES = {};
   private static final PageCursor EMPTY_PAGE = new PageCursor(NO_BYTES, 0, 0);
 
+  /** The most that the prefixes of DELTA_BYTE_ARRAY add to a batch of several rows. */
+  private static final int MAX_PREFIX_BYTES = 1 << 20;
+
   final ChunkReader chunk;
+
+  /** How many entries of the current page a batch may decode, unless one row has more. */
+  int maxBatchEntryCount;
 
   /** The entries of the current page whose definition levels have not been decoded. */
   int remainingCount;
@@ -129,6 +135,20 @@ final class PageSequence {
     InvalidParquetException.check(remainingCount >= 0, "a page has a negative number of values");
     valueBytes = page;
     valueDecoder = null;
+    maxBatchEntryCount = (int) Math.max(1, MAX_PREFIX_BYTES / Math.max(1, findMaxPrefixLength()));
+  }
+
+  private long findMaxPrefixLength() {
+    if (valueEncoding != Encoding.DELTA_BYTE_ARRAY) {
+      return 0;
+    }
+    try {
+      return new DeltaDecoder(
+              new PageCursor(valueBytes.bytes, valueBytes.position, valueBytes.end), true)
+          .findMaxValue(remainingCount);
+    } catch (InvalidParquetException _) {
+      return 0; // The page has only nulls, or else decoding its values reports the error.
+    }
   }
 
   private static HybridDecoder takeLevels(PageCursor page, int maxLevel, Encoding encoding) {
