@@ -246,7 +246,7 @@ public record OutputCommit(
     }
   }
 
-  private void publishBadRecords() throws StorageUnavailableException {
+  public void publishBadRecords() throws StorageUnavailableException {
     try {
       if (storage.exists(getBadRecords())) {
         storage.publishIfAbsent(getBadRecords(), targets.badRecords());

@@ -32,6 +32,13 @@ public interface Storage extends AutoCloseable {
     return findStatus(directory).map(FileStatus::fileId);
   }
 
+  /**
+   * Describes the local file system that holds the canonical {@code path}, which need not exist.
+   */
+  default Optional<String> findMount(StoragePath path) throws StorageException {
+    return Optional.empty();
+  }
+
   /** Returns the entries of {@code directory} in no particular order. */
   List<FileStatus> listDirectory(StoragePath directory) throws StorageException;
 

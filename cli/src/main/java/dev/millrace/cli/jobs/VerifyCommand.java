@@ -74,12 +74,14 @@ public final class VerifyCommand extends JobCommand {
    */
   private static boolean listsAllFiles(JobReport report) {
     JobSummary job = report.status().summary();
-    return report.status().stages().isEmpty()
-        ? report.partitions().size()
-            >= (job.reduces().total() > 0 ? job.reduces() : job.maps()).total()
-        : report.status().stages().stream().allMatch(stage -> stage.resultRecords() != null)
-            && report.outputFiles().stream().mapToLong(JobReport.OutputFileView::length).sum()
-                == report.status().totals().outputBytes();
+    boolean listsAllTasks =
+        report.status().stages().isEmpty()
+            ? report.partitions().size()
+                >= (job.reduces().total() > 0 ? job.reduces() : job.maps()).total()
+            : report.status().stages().stream().allMatch(stage -> stage.resultRecords() != null);
+    return listsAllTasks
+        && report.outputFiles().stream().mapToLong(JobReport.OutputFileView::length).sum()
+            == report.status().totals().outputBytes();
   }
 
   private static String formatResult(Verification result) {

@@ -4,9 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import dev.millrace.coordinator.core.event.StorageResult.Difference;
-import dev.millrace.protocol.log.InputFileSummary;
 import dev.millrace.protocol.log.JobEnded;
-import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.security.Digests;
 import dev.millrace.storage.InputFile;
@@ -17,10 +15,7 @@ import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import java.security.MessageDigest;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 
 /** Compares storage with the record of a job whose submission has been repeated. */
 record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
@@ -77,8 +72,12 @@ record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
     // An input that has become empty has changed. Whether it may be empty is for the new request.
     JobRequest request =
         job.getSubmission().getRequest().toBuilder().setAllowEmptyInput(true).build();
+    ByteString inputDigest = job.getSubmission().getPlan().getInputDigest();
+    if (inputDigest.isEmpty()) { // Version 1 of the log.
+      return Difference.UNVERIFIABLE;
+    }
     InputManifest manifest = pinInputs(storage, request, scope);
-    return isSameInput(manifest) && hasSameNamedInputs(request, manifest)
+    return inputDigest.equals(computeDigest(manifest)) && hasSameNamedInputs(request, manifest)
         ? Difference.NONE
         : Difference.INPUT_CHANGED;
   }
@@ -91,23 +90,5 @@ record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
             .areUnchanged(
                 planner.get().pinNamedInputs(manifest, input -> pinInputs(storage, input, scope)),
                 /* hasNewFiles= */ false);
-  }
-
-  private boolean isSameInput(InputManifest manifest) {
-    JobSubmitted submission = job.getSubmission();
-    if (!submission.getPlan().getInputDigest().isEmpty()) {
-      return submission.getPlan().getInputDigest().equals(computeDigest(manifest));
-    }
-    // Version 1 of the log keeps only the paths and lengths of an ended job's input.
-    Map<String, Long> lengthsByUri =
-        job.getInputFilesList().stream()
-            .collect(Collectors.toMap(InputFileSummary::getUri, InputFileSummary::getLength));
-    return manifest.files().size() == lengthsByUri.size()
-        && manifest.files().stream()
-            .allMatch(
-                file ->
-                    lengthsByUri.getOrDefault(file.path().toString(), -1L) == file.length()
-                        && TimeUnit.NANOSECONDS.toMillis(file.modificationTimeNanos())
-                            <= submission.getSubmitEpochMillis());
   }
 }

@@ -22,12 +22,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Moves the winners' files into the directory of one commit round, and verifies them there. */
 final class OutputAssembler {
-  private static final Logger LOG = LoggerFactory.getLogger(OutputAssembler.class);
 
   private final Storage storage;
   private final AssembleOutput operation;
@@ -45,28 +42,27 @@ final class OutputAssembler {
       validatePath(part);
     }
     Round round = staging.createRoundIfAbsent(operation.round(), nonce);
+    List<Integer> lostMaps = List.of();
     if (!operation.badRecordFiles().isEmpty()) {
       storage.createDirectory(round.getBadRecords());
       storage.syncDirectory(round.directory());
       List<WinnerFile> files =
           operation.badRecordFiles().stream().map(OutputAssembler::nameBadRecordFile).toList();
-      List<Integer> lostMaps =
-          listLostTasks(files, collectFiles(files, round, Round::getBadRecords));
-      if (!lostMaps.isEmpty()) {
-        LOG.warn(
-            "Storage has lost the copies of the records that maps {} skipped for {}",
-            lostMaps,
-            operation.plan().getOutputUri());
-      }
+      lostMaps = listLostTasks(files, collectFiles(files, round, Round::getBadRecords));
     }
     OutputListing listing = collectFiles(operation.parts(), round, Round::getOutput);
     List<Integer> lostParts = listLostTasks(operation.parts(), listing);
+    // Lost parts come first, because the rerun of a map-only task also saves its skipped records.
+    if (lostParts.isEmpty() && !lostMaps.isEmpty()) {
+      return new StorageResult.RestartRequired(
+          "Storage has lost the copies of the records that " + lostMaps.size() + " map(s) skipped");
+    }
     if (lostParts.isEmpty()) {
       PipelineStaging.verifyPublishedStages(operation.plan().getPipeline(), listing);
       return new StorageResult.Assembled(staging.getOutputIdentity(round), listing.computeDigest());
     }
     return staging.hasRoundAfter(operation.round())
-        ? new StorageResult.FilesMoved()
+        ? StorageResult.RestartRequired.FILES_MOVED
         : new StorageResult.FilesLost(lostParts);
   }
 

@@ -37,7 +37,7 @@ record OutputComparator(Storage storage, JobEnded job, StoragePath output) {
     }
     // The log is of version 1 or 2, or was restored from before the commit.
     if (!isReportComplete(expected)) {
-      return Difference.OUTPUT_UNVERIFIABLE;
+      return Difference.UNVERIFIABLE;
     }
     return hasSameLengths(listing, expected) ? compareContent(expected) : Difference.OUTPUT_CHANGED;
   }
@@ -80,7 +80,7 @@ record OutputComparator(Storage storage, JobEnded job, StoragePath output) {
   private Difference compareContent(Map<String, StagedFile> expected)
       throws StorageUnavailableException {
     if (job.getTotals().getOutputBytes() > MAX_READ_BYTES) {
-      return Difference.OUTPUT_UNVERIFIABLE;
+      return Difference.UNVERIFIABLE;
     }
     var isChanged = new AtomicBoolean();
     try {
@@ -98,7 +98,7 @@ record OutputComparator(Storage storage, JobEnded job, StoragePath output) {
       throw e;
     } catch (
         StorageException _) { // Without isolation, only the tasks' user may be able to read it.
-      return isChanged.get() ? Difference.OUTPUT_CHANGED : Difference.OUTPUT_UNVERIFIABLE;
+      return isChanged.get() ? Difference.OUTPUT_CHANGED : Difference.UNVERIFIABLE;
     }
     return isChanged.get() ? Difference.OUTPUT_CHANGED : Difference.NONE;
   }

@@ -26,6 +26,19 @@ record OutputPublisher(Storage storage, JobPlan plan, int roundNumber, String id
     }
   }
 
+  /** Also completes a publication that the log lacks, whose skipped records may still be staged. */
+  StorageResult verifyStaging() throws StorageException {
+    var staging = new StagingDirectory(storage, plan);
+    StorageResult state = staging.verifyState(identity);
+    if (state instanceof StorageResult.Published) {
+      Optional<Round> round = staging.findRound(roundNumber);
+      if (round.isPresent()) {
+        createCommit(round.get()).publishBadRecords();
+      }
+    }
+    return state;
+  }
+
   StorageResult tombstoneOutput() throws StorageException {
     var staging = new StagingDirectory(storage, plan);
     Optional<Round> round = staging.findRound(roundNumber);

@@ -111,6 +111,13 @@ final class PipelinePlanner {
               .setRowDigest(OutputListing.listOutput(storage, rows).computeDigest())
               .build();
     }
+    if (finished.getTotals().getBadRecords() > 0) {
+      finished =
+          finished.toBuilder()
+              .setBadRecordDigest(
+                  OutputListing.listOutput(storage, round.getBadRecords()).computeDigest())
+              .build();
+    }
     PipelinePlan.Builder pipeline = plan.getPipeline().toBuilder().addFinishedStages(finished);
     Source result = Source.forStage(pipeline.getStageNames(pipeline.getFinishedStagesCount() - 1));
     if (graph.isRead(result, 0)) {

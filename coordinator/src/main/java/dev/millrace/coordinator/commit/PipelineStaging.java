@@ -70,7 +70,7 @@ final class PipelineStaging {
             && !storage
                 .listDirectory(new StagingDirectory(storage, plan).getRound(0).getOutput())
                 .isEmpty()
-        ? new StorageResult.FilesMoved()
+        ? StorageResult.RestartRequired.FILES_MOVED
         : result;
   }
 
@@ -177,6 +177,13 @@ final class PipelineStaging {
         moveDirectory(
             storage, getRound(stage).getBadRecords(), target.getBadRecords().resolve(name));
         storage.syncDirectory(target.getBadRecords());
+        if (!stage
+            .getBadRecordDigest()
+            .equals(
+                OutputListing.listOutput(storage, target.getBadRecords().resolve(name))
+                    .computeDigest())) {
+          throw StageLayout.createDamageError(name);
+        }
       }
     }
   }

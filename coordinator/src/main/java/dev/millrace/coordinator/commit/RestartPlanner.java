@@ -3,7 +3,6 @@ package dev.millrace.coordinator.commit;
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.protocol.log.InputFileSummary;
 import dev.millrace.protocol.log.JobPlan;
-import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
 import dev.millrace.storage.ListingScope;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Plans an active job from its start, on the same pinned input and in a new staging directory. */
 record RestartPlanner(Storage storage, StorageOperation.PlanRestart operation, ListingScope scope) {
@@ -32,22 +32,28 @@ record RestartPlanner(Storage storage, StorageOperation.PlanRestart operation, L
     }
     // The plan has dropped the splits of its finished stages.
     InputManifest manifest = listPinnedInput();
-    Set<String> versions =
-        manifest.files().stream().map(RestartPlanner::formatVersion).collect(Collectors.toSet());
+    Set<String> versions = listVersions(manifest.files().stream());
+    Set<InputFile> pinnedFiles = new HashSet<>(manifest.files());
     PipelinePlanner planner =
         PipelinePlanner.forRequest(storage, operation.request()).orElseThrow();
     Set<String> listedVersions = new HashSet<>();
     Map<String, InputManifest> inputs =
         planner.pinNamedInputs(
             manifest,
-            input ->
-                listFiles(
-                    input,
-                    file -> {
-                      String version = formatVersion(file);
-                      listedVersions.add(version);
-                      return versions.contains(version);
-                    }));
+            input -> {
+              InputManifest listed = JobComparator.pinInputs(storage, input, scope);
+              listedVersions.addAll(listVersions(listed.files().stream()));
+              // Another path of a file that this input has under its pinned path is a new hard
+              // link.
+              Set<String> foundVersions =
+                  listVersions(listed.files().stream().filter(pinnedFiles::contains));
+              return selectFiles(
+                  listed,
+                  file ->
+                      pinnedFiles.contains(file)
+                          || (versions.contains(formatVersion(file))
+                              && !foundVersions.contains(formatVersion(file))));
+            });
     if (!new NamedInputComparator(operation.request(), plan.getPipeline(), manifest)
         .areUnchanged(inputs, !versions.containsAll(listedVersions))) {
       throw new StorageException(
@@ -62,16 +68,20 @@ record RestartPlanner(Storage storage, StorageOperation.PlanRestart operation, L
             .map(InputFileSummary::getUri)
             .collect(Collectors.toSet());
     InputManifest manifest =
-        listFiles(operation.request(), file -> uris.contains(file.path().toString()));
+        selectFiles(
+            JobComparator.pinInputs(storage, operation.request(), scope),
+            file -> uris.contains(file.path().toString()));
     if (!JobComparator.computeDigest(manifest).equals(operation.plan().getInputDigest())) {
       throw new StorageException("An input file was changed or deleted after the submission");
     }
     return manifest;
   }
 
-  private InputManifest listFiles(JobRequest request, Predicate<InputFile> isPinned)
-      throws StorageException {
-    InputManifest listed = JobComparator.pinInputs(storage, request, scope);
+  private static Set<String> listVersions(Stream<InputFile> files) {
+    return files.map(RestartPlanner::formatVersion).collect(Collectors.toSet());
+  }
+
+  private static InputManifest selectFiles(InputManifest listed, Predicate<InputFile> isPinned) {
     return new InputManifest(
         listed.files().stream().filter(isPinned).toList(), List.of(), listed.blocks());
   }

@@ -13,6 +13,7 @@ import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUnavailableException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -46,12 +47,14 @@ final class StagingDirectory {
   private final StoragePath attemptDirectory;
   private final StoragePath output;
   private final boolean replacesOutput;
+  private final String mount;
 
   StagingDirectory(Storage storage, JobPlan plan) {
     this.storage = storage;
     root = StoragePath.parse(plan.getStagingUri());
     attemptDirectory = StoragePath.parse(plan.getAttemptDirectoryUri());
     output = StoragePath.parse(plan.getOutputUri());
+    mount = plan.getOutputMount();
     replacesOutput = plan.getOverwrite() != OverwriteMode.OVERWRITE_NONE;
   }
 
@@ -102,7 +105,8 @@ final class StagingDirectory {
   /** Finds out whether the job can go on, or has committed although the log does not say so. */
   StorageResult verifyState(String outputIdentity) throws StorageException {
     // In this order, because a commit publishes first and deletes the staging directory later.
-    boolean exists = storage.exists(attemptDirectory);
+    boolean hasAttemptDirectory = storage.exists(attemptDirectory);
+    boolean exists = hasAttemptDirectory || storage.exists(root);
     if (isPublished(outputIdentity)) {
       storage.syncDirectory(output.getParent());
       return new StorageResult.Published();
@@ -116,7 +120,25 @@ final class StagingDirectory {
         return new StorageResult.CommitStarted(number);
       }
     }
+    if (!hasAttemptDirectory) { // The clean-up after a commit would have renamed the root first.
+      throw createDeletedError();
+    }
     return new StorageResult.Done();
+  }
+
+  /** Reports an outage if the directory is absent because its file system is not mounted. */
+  void requireMounted() throws StorageException {
+    if (!mount.isEmpty()
+        && !storage.exists(root)
+        && !storage.findMount(root).equals(Optional.of(mount))) {
+      throw new StorageUnavailableException(
+          "The coordinator lacks the mount of "
+              + mount
+              + ". If that file system is lost, create "
+              + root
+              + " to end the job",
+          null);
+    }
   }
 
   void deleteAttemptFiles() throws StorageException {

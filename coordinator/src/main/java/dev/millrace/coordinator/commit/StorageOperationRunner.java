@@ -51,6 +51,22 @@ public final class StorageOperationRunner {
    */
   public StorageResult runOperation(
       StorageOperation operation, Storage storage, boolean isolatesUsers) {
+    if (!(operation instanceof StorageOperation.StagingOperation stagingOperation)) {
+      return dispatchOperation(operation, storage, isolatesUsers);
+    }
+    var staging = new StagingDirectory(storage, stagingOperation.plan());
+    try {
+      staging.requireMounted();
+      StorageResult result = dispatchOperation(operation, storage, isolatesUsers);
+      staging.requireMounted();
+      return result;
+    } catch (StorageException e) {
+      return convertFailure(e);
+    }
+  }
+
+  private StorageResult dispatchOperation(
+      StorageOperation operation, Storage storage, boolean isolatesUsers) {
     var planner = new SubmissionChecker(storage, stateStorage, stateDirectory, artifacts);
     try {
       return switch (operation) {
@@ -67,7 +83,7 @@ public final class StorageOperationRunner {
                     new StorageResult.Compared(
                         new JobComparator(storage, compare.earlier(), scope).findDifference()));
         case StorageOperation.VerifyStaging verify ->
-            new StagingDirectory(storage, verify.plan()).verifyState(verify.outputIdentity());
+            new OutputPublisher(storage, verify.plan(), 0, verify.outputIdentity()).verifyStaging();
         case StorageOperation.VerifyStages verify -> {
           PipelineStaging.verifyFinishedStages(storage, verify.plan());
           yield new StorageResult.Done();

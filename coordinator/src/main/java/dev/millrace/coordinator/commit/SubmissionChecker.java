@@ -76,7 +76,8 @@ final class SubmissionChecker {
       if (outputExists) {
         OutputPathChecker.checkReplaceable(storage, output, manifest.files());
       }
-      JobPlan plan = buildPlan(operation, manifest, output);
+      JobPlan plan =
+          buildPlan(operation, manifest, output, storage.findMount(output.getParent()).orElse(""));
       Optional<PipelinePlanner> pipeline = PipelinePlanner.forRequest(storage, request);
       return new StorageResult.Planned(
           pipeline.isPresent()
@@ -137,10 +138,15 @@ final class SubmissionChecker {
   }
 
   private static JobPlan buildPlan(
-      StorageOperation.PlanJob operation, InputManifest manifest, StoragePath output) {
+      StorageOperation.PlanJob operation,
+      InputManifest manifest,
+      StoragePath output,
+      String outputMount) {
     JobPlan.Builder plan =
         JobPlanner.planTasks(operation.request(), manifest)
             .setOutputUri(output.toString())
+            .setOutputMount(outputMount)
+            .setSkippedInputCount(manifest.skippedPaths().size())
             .setInputDigest(JobComparator.computeDigest(manifest))
             .setOverwrite(operation.request().getOverwrite());
     manifest.skippedPaths().stream()

@@ -127,6 +127,24 @@ public final class LogDirectory {
     return resolveBatch(ACTIVE, position);
   }
 
+  /**
+   * Returns the directory by which an inline batch shows, even in a plain copy, that it has no
+   * records.
+   */
+  StoragePath getEmptyBatchMarker(LogPosition position) {
+    return getBatchFile(position).resolve("empty");
+  }
+
+  void markEmptyBatch(LogPosition position) {
+    try {
+      if (!root.isLocal() && storage.getStatus(getBatchFile(position)).isDirectory()) {
+        storage.createDirectory(getEmptyBatchMarker(position));
+      }
+    } catch (StorageException _) {
+      // Without the marker, a plain copy is refused although it is complete.
+    }
+  }
+
   StoragePath getPendingBatchFile(LogPosition position) {
     return resolveBatch(PENDING, position);
   }

@@ -15,12 +15,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Replays the log from its newest snapshot, and then follows it. For one thread. */
 public final class LogReader {
-  private static final Logger LOG = LoggerFactory.getLogger(LogReader.class);
+
   private static final int PREFETCH_BATCH_COUNT = 32;
 
   private final LogDirectory directory;
@@ -30,8 +28,11 @@ public final class LogReader {
   private long lastListedIndex;
   private @Nullable LeaderInfo leader;
 
-  /** Whether a batch without content has occurred since the last fence. */
-  private boolean isSkipping;
+  /**
+   * The first batch since the last fence whose records a copy has dropped. A fence after it is that
+   * of an earlier release, which led from such a copy.
+   */
+  private @Nullable StoragePath droppedBatch;
 
   /** Positions a reader that passes each record once, in order, to {@code consumer}. */
   public LogReader(LogDirectory directory, Consumer<LogRecord> consumer) throws StorageException {
@@ -65,6 +66,11 @@ public final class LogReader {
       found = true;
     }
     requireGeneration(position);
+    if (droppedBatch != null) {
+      throw new LogCorruptException(
+          droppedBatch,
+          "was copied without its extended attributes, so accepted jobs and revocations of tokens may be missing. Copy the state directory with -px, or accept the loss by deleting this batch and the later ones of its generation");
+    }
     return found;
   }
 
@@ -133,7 +139,9 @@ public final class LogReader {
       byte[] content = storage.readInlineFile(file);
       if (content.length == 0
           && storage.findStatus(file).filter(FileStatus::isDirectory).isPresent()) {
-        return LogBatch.getDefaultInstance();
+        return storage.exists(directory.getEmptyBatchMarker(expected))
+            ? LogBatch.newBuilder().setPosition(expected).build()
+            : LogBatch.getDefaultInstance();
       }
       batch = BatchFormat.decodeBatch(file, content);
     } catch (PathNotFoundException e) {
@@ -146,13 +154,12 @@ public final class LogReader {
   }
 
   private void applyBatch(LogBatch batch) throws StorageException {
-    if (!batch.hasPosition() && !isSkipping) {
-      LOG.warn(
-          "The log was copied without extended attributes, so its records from {} on are ignored",
-          directory.getBatchFile(position));
+    if (batch.getFence()) {
+      droppedBatch = null;
+    } else if (!batch.hasPosition() && droppedBatch == null) {
+      droppedBatch = directory.getBatchFile(position);
     }
-    isSkipping = !batch.hasPosition() || (isSkipping && !batch.getFence());
-    if (isSkipping) {
+    if (droppedBatch != null) {
       position = LogDirectory.advancePosition(position, 1);
     } else if (batch.hasContinuation()) {
       activateContinuation(batch.getContinuation());

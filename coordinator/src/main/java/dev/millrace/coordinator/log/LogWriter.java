@@ -102,6 +102,9 @@ public final class LogWriter {
                 .addAllRecords(records)
                 .build());
     position = LogDirectory.advancePosition(current, 1);
+    if (records.isEmpty()) {
+      directory.markEmptyBatch(current);
+    }
     return length;
   }
 

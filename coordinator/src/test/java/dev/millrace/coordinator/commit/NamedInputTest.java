@@ -58,6 +58,17 @@ class NamedInputTest {
     assertThat(comparator.findDifference()).isEqualTo(Difference.INPUT_CHANGED);
   }
 
+  @Test
+  void anInputWithoutADigestIsUnverifiable() throws IOException {
+    JobRequest request = createRequest("logs/day-2");
+    JobEnded.Builder job = JobEnded.newBuilder();
+    job.getSubmissionBuilder()
+        .setRequest(request)
+        .setPlan(planSecondStage(request, false).toBuilder().clearInputDigest());
+    assertThat(new JobComparator(storage, job.build(), new ListingScope()).findDifference())
+        .isEqualTo(Difference.UNVERIFIABLE);
+  }
+
   @ParameterizedTest
   @CsvSource({"1, true", "3, true", "1, false", "3, false"})
   void aRestartRefusesARedirectedLink(int day, boolean hasDigests) throws IOException {
@@ -74,6 +85,7 @@ class NamedInputTest {
     JobRequest request = createRequest(dayInput);
     JobPlan plan = planSecondStage(request, hasDigests);
     writeDay(3);
+    Files.createLink(directory.resolve("logs/day-1/link"), directory.resolve("logs/day-1/events"));
     JobPlan restarted = planRestart(request, plan);
     assertThat(restarted.getSplitsList()).isEqualTo(plan.getSplitsList());
     assertThat(restarted.getPipeline().getSourcesMap())

@@ -77,7 +77,7 @@ class OutputComparatorTest {
   void doesNotAcceptAnOutputWhoseTasksARestoredLogLacks() throws IOException {
     job.removePartitions(1).getTotalsBuilder().setFinishedReducerCount(1).setOutputBytes(9);
     Files.delete(output.resolve("part-00001"));
-    assertThat(findDifference()).isEqualTo(Difference.OUTPUT_UNVERIFIABLE);
+    assertThat(findDifference()).isEqualTo(Difference.UNVERIFIABLE);
   }
 
   private void pinDigest() throws IOException {

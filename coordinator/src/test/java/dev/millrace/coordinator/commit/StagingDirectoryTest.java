@@ -3,20 +3,28 @@ package dev.millrace.coordinator.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.protocol.log.LogPosition;
 import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.FileStorage;
 import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StagingDirectoryTest {
+  private static final JobKey KEY = JobKey.getDefaultInstance();
+
   @TempDir private Path directory;
 
   @ParameterizedTest
@@ -42,11 +50,7 @@ class StagingDirectoryTest {
   @ValueSource(booleans = {false, true})
   void tellsADeletedRoundFromAPublishedOne(boolean isPublished) throws IOException {
     var storage = new FileStorage();
-    JobPlan plan =
-        JobPlanner.setStagingPaths(
-                JobPlan.newBuilder().setOutputUri(directory.resolve("output").toString()),
-                JobKey.getDefaultInstance())
-            .build();
+    JobPlan plan = createPlan();
     var staging = new StagingDirectory(storage, plan);
     String identity = staging.create(1);
     var publisher = new OutputPublisher(storage, plan, 0, identity);
@@ -61,5 +65,80 @@ class StagingDirectoryTest {
     assertThat(publisher.publishOutput("", 0, 0))
         .isEqualTo(
             isPublished ? new StorageResult.PublishedAndRemoved() : new StorageResult.Tombstoned());
+  }
+
+  @Test
+  void tellsAnUnmountedDirectoryFromADeletedOne() throws IOException {
+    JobPlan unmounted = createPlan().toBuilder().setOutputMount("nfs4 at " + directory).build();
+    JobPlan deleted =
+        createPlan().toBuilder()
+            .setOutputMount(new FileStorage().findMount(StoragePath.of(directory)).orElseThrow())
+            .build();
+    for (JobPlan plan : List.of(unmounted, deleted)) {
+      assertThat(
+              List.of(
+                  runOperation(new StorageOperation.VerifyStaging(KEY, plan, "identity")),
+                  runOperation(new StorageOperation.TombstoneOutput(KEY, plan, 0, "identity"))))
+          .hasOnlyElementsOfType(
+              plan.equals(deleted)
+                  ? StorageResult.StagingMissing.class
+                  : StorageResult.Unavailable.class);
+    }
+  }
+
+  @Test
+  void failsAJobWhoseStagingDirectoryWasEmptied() throws IOException {
+    JobPlan plan = createPlan();
+    new FileStorage().createDirectory(StoragePath.parse(plan.getStagingUri()));
+    assertThat(runOperation(new StorageOperation.VerifyStaging(KEY, plan, "identity")))
+        .isInstanceOf(StorageResult.Failed.class);
+  }
+
+  @Test
+  void savesTheSkippedRecordsOfAPublicationThatTheLogLacks() throws IOException {
+    var storage = new FileStorage();
+    JobPlan plan = createPlan();
+    var staging = new StagingDirectory(storage, plan);
+    String identity = staging.create(1);
+    storage.createDirectories(staging.getRound(0).getBadRecords().resolve("stage"));
+    storage.publishIfAbsent(
+        staging.getRound(0).getOutput(), StoragePath.parse(plan.getOutputUri()));
+
+    assertThat(runOperation(new StorageOperation.VerifyStaging(KEY, plan, identity)))
+        .isEqualTo(new StorageResult.Published());
+    assertThat(Path.of(StoragePath.parse(plan.getBadRecordsUri()).path(), "stage")).exists();
+  }
+
+  @Test
+  void doesNotAssembleWithoutAFileOfSkippedRecords() throws IOException {
+    JobPlan plan = createPlan();
+    new StagingDirectory(new FileStorage(), plan).create(1);
+    var lost =
+        new StorageOperation.WinnerFile(
+            0, StagedFile.newBuilder().setName("map-0.bad").setLength(5).build(), 0);
+    assertThat(
+            runOperation(
+                new StorageOperation.AssembleOutput(
+                    KEY, plan.getOutputUri(), plan, 0, List.of(), List.of(lost))))
+        .isInstanceOf(StorageResult.RestartRequired.class);
+  }
+
+  private JobPlan createPlan() {
+    return JobPlanner.setStagingPaths(
+            JobPlan.newBuilder()
+                .setOutputUri(StoragePath.of(directory.resolve("output")).toString()),
+            KEY)
+        .build();
+  }
+
+  private StorageResult runOperation(StorageOperation operation) {
+    var storage = new FileStorage();
+    StoragePath state = StoragePath.of(directory.resolve("state"));
+    return new StorageOperationRunner(
+            storage,
+            state,
+            new ArtifactStore(storage, state, LogPosition.getDefaultInstance()),
+            new Random(1))
+        .runOperation(operation, storage, false);
   }
 }

@@ -7,8 +7,10 @@ import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.model.ModelWorker;
+import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.protocol.AttemptNames;
 import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -34,7 +36,7 @@ class RestoredLogTest {
     cluster.storageOverride =
         operation -> {
           cluster.logStalled = operation instanceof StorageOperation.AssembleOutput;
-          return cluster.logStalled ? new StorageResult.FilesMoved() : null;
+          return cluster.logStalled ? StorageResult.RestartRequired.FILES_MOVED : null;
         };
     cluster.submitJob(job);
     cluster.runFor(60_000);
@@ -56,7 +58,7 @@ class RestoredLogTest {
     cluster.storageOverride =
         operation ->
             operation instanceof StorageOperation.AssembleOutput
-                ? new StorageResult.FilesMoved()
+                ? StorageResult.RestartRequired.FILES_MOVED
                 : null;
     job.request.setMaxAttempts(2);
     cluster.submitJob(job);
@@ -64,5 +66,18 @@ class RestoredLogTest {
     assertThat(cluster.storageOperations)
         .filteredOn(StorageOperation.PlanRestart.class::isInstance)
         .hasSize(2);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "unknown-outcome-after-restart", message = "but was: UNKNOWN")
+  void failsAJobWhoseStagingDirectoryWasDeletedIfTheLogWasNotRestored() {
+    cluster.submitJob(job);
+    cluster.storageOverride =
+        operation ->
+            operation instanceof StorageOperation.VerifyStaging
+                ? new StorageResult.StagingMissing()
+                : null;
+    cluster.restartCoordinator();
+    assertThat(cluster.awaitEnd(job).summary().state()).isEqualTo(JobState.FAILED);
   }
 }

@@ -11,6 +11,10 @@ import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.view.JobStatus;
+import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,7 +29,8 @@ class UpgradeTest {
   void rerunsEveryTaskAfterAnUpgradeAndNoneAfterTheNextFailover(boolean compactsLog) {
     cluster.submitJob(job);
     cluster.sendRequest(new Request.SetPriority(ADMINISTRATOR, "job", 7));
-    runUntilBlockedAt(StorageOperation.AssembleOutput.class);
+    runUntilOneReducerRemains();
+
     upgradeAllNodes();
     runUntilBlockedAt(StorageOperation.AssembleOutput.class);
     assertThat(cluster.startedAttempts).hasSize(9);
@@ -40,6 +45,49 @@ class UpgradeTest {
     assertThat(cluster.startedAttempts).hasSize(9);
     assertThat(status.summary().priority()).isEqualTo(7);
     assertThat(status.warnings()).singleElement().asString().contains("restarted after an upgrade");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsAJobWhoseTasksHaveFinishedUnlessAFileIsLost(boolean losesFile) {
+    cluster.submitJob(job);
+    runUntilBlockedAt(StorageOperation.AssembleOutput.class);
+    JobKey oldKey = cluster.storageOperations.getLast().job();
+    upgradeAllNodes();
+    cluster.storageOverride =
+        operation ->
+            losesFile
+                    && operation instanceof StorageOperation.AssembleOutput
+                    && operation.job().equals(oldKey)
+                ? new StorageResult.FilesLost(List.of(1))
+                : null;
+    cluster.awaitCommit(job);
+    assertThat(cluster.startedAttempts).hasSize(losesFile ? 9 : 0);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "upgrade-reruns-committed-reducers", message = "rerun reducers")
+  void keepsCommittedReducersIfTheTaskCodeIsTheSame() {
+    cluster.submitJob(job);
+    runUntilOneReducerRemains();
+    upgradeAllNodes();
+    cluster.awaitCommit(job);
+    assertThat(cluster.startedAttempts)
+        .filteredOn(attempt -> attempt.getKind() == TaskKind.REDUCE)
+        .as("rerun reducers")
+        .hasSize(1);
+  }
+
+  @Test
+  void failsAPythonJobWhoseRangesAnotherBuildEncoded() {
+    job.request
+        .getProgramBuilder()
+        .putSettings("python.file", "job.py")
+        .putSettings("partition.boundaries", "");
+    cluster.submitJob(job);
+    upgradeAllNodes();
+    assertThat(cluster.awaitEnd(job).summary().failure())
+        .contains("submit it again", "--total-order");
   }
 
   @Test
@@ -96,6 +144,19 @@ class UpgradeTest {
     assertThat(status.summary().cancelled()).isTrue();
     assertThat(listOperations(CreateStaging.class)).hasSize(creationCount);
     assertThat(cluster.startedAttempts).isEmpty();
+  }
+
+  private void runUntilOneReducerRemains() {
+    job.outcomeEditor =
+        (_, ended) -> {
+          if (ended.getAttempt().getKind() == TaskKind.REDUCE
+              && ended.getAttempt().getTaskIndex() == 2) {
+            ended.getFailureBuilder().setCause(FailureCause.STORAGE_UNAVAILABLE);
+          }
+        };
+    cluster.runFor(10_000);
+    assertThat(cluster.getStatus(job).summary().reduces().finished()).isEqualTo(2);
+    job.outcomeEditor = (_, _) -> {};
   }
 
   private void runUntilBlockedAt(Class<? extends StorageOperation> type) {

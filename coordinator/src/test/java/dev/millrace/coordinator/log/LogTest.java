@@ -100,7 +100,7 @@ class LogTest {
   }
 
   @Test
-  void copyWithoutInlineContentEndsAtTheFirstDroppedBatchAndContinues() throws Exception {
+  void refusesACopyThatDroppedRecordsUnlessAnEarlierReleaseLedFromIt() throws Exception {
     LogWriter writer = takeOver();
     for (String name : List.of("kept", "inline", "large", "inline")) {
       writer.appendBatch(createRecords(name));
@@ -111,9 +111,24 @@ class LogTest {
       Files.createDirectory(file);
     }
 
-    takeOver().appendBatch(createRecords("new"));
+    assertThatThrownBy(this::replayLog)
+        .isInstanceOf(LogCorruptException.class)
+        .hasMessageContaining("batch-3 was copied without its extended attributes");
+
+    new LogWriter(directory, writer.getPosition(), LeaderInfo.getDefaultInstance(), _ -> {})
+        .appendBatch(createRecords("new"));
 
     assertThat(replayLog()).isEqualTo(createRecords("kept", "new"));
+  }
+
+  @Test
+  void readsACopyThatDroppedOnlyEmptyBatches() throws Exception {
+    LogWriter writer = takeOver();
+    writer.appendBatch(createRecords("kept"));
+    Path fence = getFile(writer.getFirstPosition());
+    Files.delete(fence);
+    Files.createDirectories(fence.resolve("empty"));
+    assertThat(replayLog()).isEqualTo(createRecords("kept"));
   }
 
   @Test

@@ -87,6 +87,15 @@ public final class FileStorage implements Storage {
     }
   }
 
+  @Override
+  public Optional<String> findMount(StoragePath path) throws StorageException {
+    try {
+      return LocalMounts.findMount(toLocalPath(path));
+    } catch (IOException e) {
+      throw translateException(path, e);
+    }
+  }
+
   /** An entry that vanishes may have been renamed, so the names are then read again. */
   @Override
   public List<FileStatus> listDirectory(StoragePath directory) throws StorageException {

@@ -65,6 +65,11 @@ public final class RoutingStorage implements Storage {
   }
 
   @Override
+  public Optional<String> findMount(StoragePath path) throws StorageException {
+    return selectStorage(path).findMount(path);
+  }
+
+  @Override
   public List<FileStatus> listDirectory(StoragePath directory) throws StorageException {
     return selectStorage(directory).listDirectory(directory);
   }

@@ -58,6 +58,9 @@ record StateFixture(Path root, int version) {
       byte[] payload =
           relocateValue(ByteString.copyFrom(content).substring(HEADER_BYTES)).toByteArray();
       var checksum = new CRC32C();
+      if (version >= 3) {
+        checksum.update(version);
+      }
       checksum.update(payload);
       Files.write(
           file,

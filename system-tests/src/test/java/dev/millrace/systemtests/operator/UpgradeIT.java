@@ -18,25 +18,29 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Starts a cluster on the state directories of releases 0.1.0 and 0.2.0. */
+/** Starts a cluster on the state directories of releases 0.1.0, 0.2.0 and 0.3.0. */
 class UpgradeIT {
   private static final Map<Integer, String> VALID_TOKENS_BY_VERSION =
       Map.of(
           1,
           "millrace_da62c880763fad78efec3660045c2b8ad6f1caed771886a4e70e86c5e34c8cea",
           2,
-          "millrace_9d753607c0be52fd86d4dc743c984b7ec250d2c31524d2a2c31c5957c58a32e0");
+          "millrace_9d753607c0be52fd86d4dc743c984b7ec250d2c31524d2a2c31c5957c58a32e0",
+          4,
+          "millrace_526c4963fdb481d424ea431f3e90d0ca5e3168322033f879841671b3e4da185b");
   private static final Map<Integer, String> REVOKED_TOKENS_BY_VERSION =
       Map.of(
           1,
           "millrace_c94716b8cc78aaa477279375e58bd08bd9243d26bcc0de1a44538bfe9c9f6679",
           2,
-          "millrace_b6d0767acad77587f313a322ce8a2f801afd680cdc49aec4700614bca9a757db");
+          "millrace_b6d0767acad77587f313a322ce8a2f801afd680cdc49aec4700614bca9a757db",
+          4,
+          "millrace_f12c97c5a270c37697223b99a8f056e89d76199f46acca9509f38a9959f0501e");
 
   @TempDir private Path directory;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 4})
   void opensTheStateWholeAndRestartsItsUnfinishedJobs(int version) throws Exception {
     var fixture = new StateFixture(directory, version);
     fixture.unpackFiles();

@@ -18,14 +18,12 @@ class VerifyCommandIT {
   @Test
   void verifiesOnlyAgainstTheCompleteReportOfTheCommittedRun() throws IOException {
     Path output = directory.resolve("output");
-    List<Object> arguments =
-        List.of(
-            "--job-id",
-            "job",
-            "--output",
-            output,
-            "--input",
-            Files.writeString(directory.resolve("input"), "a\t1\n"));
+    Path input = Files.createDirectory(directory.resolve("input"));
+    Files.writeString(input.resolve("events"), "a\t1\n");
+    for (int index = 0; index < 1_001; index++) {
+      Files.createFile(input.resolve("_skipped-" + index));
+    }
+    List<Object> arguments = List.of("--job-id", "job", "--output", output, "--input", input);
     try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
       cluster.startNodes("--workers", 1);
       cluster
@@ -55,6 +53,8 @@ class VerifyCommandIT {
       Files.createFile(directory.resolve("gate"));
       cluster.startNodes();
       cluster.runCommand("wait", "job").requireSuccess();
+
+      assertThat(cluster.runCommand("report", "job").stdout()).contains("1001 skipped paths");
 
       CommandResult redacted =
           cluster.runCommand(

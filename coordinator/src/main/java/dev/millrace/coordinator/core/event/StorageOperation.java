@@ -19,6 +19,11 @@ import java.util.Map;
 public sealed interface StorageOperation {
   JobKey job();
 
+  /** An operation that must not take an unmounted staging directory for a deleted one. */
+  interface StagingOperation {
+    JobPlan plan();
+  }
+
   /**
    * Pins and splits the input, and writes nothing. Ends as Listed, with Planned or OutputExists.
    */
@@ -48,7 +53,7 @@ public sealed interface StorageOperation {
    * StagingMissing, CommitStarted or Done. It may run beside the job's other operations.
    */
   record VerifyStaging(JobKey job, JobPlan plan, String outputIdentity)
-      implements StorageOperation {}
+      implements StorageOperation, StagingOperation {}
 
   /**
    * Deletes the files in the attempt directory, which a successor would compute again. It does not
@@ -73,7 +78,7 @@ public sealed interface StorageOperation {
 
   /**
    * Verifies the winners' files and moves them into the directory of {@code round}. Ends as
-   * Assembled, FilesLost or FilesMoved.
+   * Assembled, FilesLost or RestartRequired.
    *
    * <p>All leaders pass the same {@code parts} for one round, so a file in a round's directory is
    * never replaced or deleted, and a paused predecessor cannot disturb a later round.
@@ -85,7 +90,7 @@ public sealed interface StorageOperation {
       int round,
       List<WinnerFile> parts,
       List<WinnerFile> badRecordFiles)
-      implements StorageOperation {}
+      implements StorageOperation, StagingOperation {}
 
   /**
    * Renames the round's directory to the output if it has {@code outputDigest} or, in a log without
@@ -99,14 +104,14 @@ public sealed interface StorageOperation {
       String outputDigest,
       long fileCount,
       int umask)
-      implements StorageOperation {}
+      implements StorageOperation, StagingOperation {}
 
   /**
    * Renames the round's directory to the tombstone. Ends as Tombstoned, OldOutputDisplaced,
    * Published, PublishedAndRemoved or StagingMissing.
    */
   record TombstoneOutput(JobKey job, JobPlan plan, int round, String outputIdentity)
-      implements StorageOperation {}
+      implements StorageOperation, StagingOperation {}
 
   /**
    * Pins the result of a pipeline's stage, which has been assembled in {@code round}, and plans
@@ -114,12 +119,12 @@ public sealed interface StorageOperation {
    */
   record PlanNextStage(
       JobKey job, JobRequest request, JobPlan plan, int round, FinishedStage finished)
-      implements StorageOperation {}
+      implements StorageOperation, StagingOperation {}
 
   /**
    * Ends as Failed if a file of a pipeline's finished stage was changed or lost, and else as Done.
    */
-  record VerifyStages(JobKey job, JobPlan plan) implements StorageOperation {}
+  record VerifyStages(JobKey job, JobPlan plan) implements StorageOperation, StagingOperation {}
 
   /** Deletes the staging directory of an ended job or an abandoned submission. Ends as Done. */
   record DeleteStaging(JobKey job, String stagingUri) implements StorageOperation {}

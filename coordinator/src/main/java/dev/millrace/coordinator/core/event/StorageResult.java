@@ -33,8 +33,8 @@ public sealed interface StorageResult {
     NONE,
     OUTPUT_DELETED,
     OUTPUT_CHANGED,
-    /** The log has no digest of the output, and its content cannot be compared instead. */
-    OUTPUT_UNVERIFIABLE,
+    /** The log lacks what the input or the output would be compared with. */
+    UNVERIFIABLE,
     INPUT_CHANGED
   }
 
@@ -53,10 +53,13 @@ public sealed interface StorageResult {
   record FilesLost(List<Integer> taskIndexes) implements StorageResult {}
 
   /**
-   * The files were moved on by a leader with a later log: a successor, or a leader whose records a
-   * restored log lacks.
+   * No rerun of output tasks can complete the staging directory. A successor may have moved its
+   * files; otherwise storage lost them, or the log was restored.
    */
-  record FilesMoved() implements StorageResult {}
+  record RestartRequired(String cause) implements StorageResult {
+    public static final RestartRequired FILES_MOVED =
+        new RestartRequired("A commit that the log does not record has moved the job's files");
+  }
 
   /** The directory was renamed to the output, now or earlier. */
   record Published() implements StorageResult {}

@@ -138,11 +138,8 @@ public final class JobAdmission {
       } else if (planning != null) {
         planning.laterSubmissions().add(() -> routeSubmission(requestId, request));
       } else if (active != null) {
-        JobEnded.Builder earlier = JobEnded.newBuilder().setSubmission(active.getSubmission());
-        if (active.getPlan().getInputDigest().isEmpty()) { // Version 1 of the log.
-          earlier.addAllInputFiles(active.getInputFiles());
-        }
-        resubmitJob(requestId, request, earlier.build(), EarlierState.ACTIVE);
+        JobEnded earlier = JobEnded.newBuilder().setSubmission(active.getSubmission()).build();
+        resubmitJob(requestId, request, earlier, EarlierState.ACTIVE);
       } else if (ended != null) {
         resubmitJob(
             requestId,

@@ -108,7 +108,8 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
 
   /**
    * Recovers a job of another build without scheduling it. A commit that the log or storage shows
-   * is completed, and any other job is restarted.
+   * is completed, as is that of a single job whose tasks have finished, and any other job is
+   * restarted.
    */
   void recoverFromOtherBuild() {
     isFromOtherBuild = true;
@@ -276,10 +277,29 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
     if (deferredFailure != null) {
       failJob(deferredFailure);
     } else if (isFromOtherBuild && result instanceof StorageResult.Done) {
-      restart = endListener.startRestart(this, JobRestart.Cause.UPGRADE);
+      commitOrRestart();
     } else {
       onVerified(result);
       finishStage();
+    }
+  }
+
+  /** A job of another build may commit as long as no task of this build has to run. */
+  private void commitOrRestart() {
+    if (ledger.isComplete() && !ledger.getPlan().hasPipeline()) {
+      onTasksComplete();
+    } else {
+      restartAfterUpgrade();
+    }
+  }
+
+  private void restartAfterUpgrade() {
+    Map<String, String> settings = ledger.getRequest().getProgram().getSettingsMap();
+    if (settings.containsKey("python.file") && settings.containsKey("partition.boundaries")) {
+      endJob(
+          "Cannot restart the job after an upgrade; submit it again. The ranges of its --total-order are in another release's encoding of Python keys");
+    } else {
+      restart = endListener.startRestart(this, JobRestart.Cause.UPGRADE);
     }
   }
 
@@ -319,6 +339,15 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
     if (commitWarning != null) {
       totals.addWarnings(commitWarning);
     }
+    int listedCount = ledger.getPlan().getSkippedInputUrisCount();
+    if (ledger.getPlan().getSkippedInputCount() > listedCount) {
+      totals.addWarnings(
+          "The input has "
+              + ledger.getPlan().getSkippedInputCount()
+              + " skipped paths, of which the report lists "
+              + listedCount
+              + ".");
+    }
     if (ledger.getSubmission().getIsRestarted()) {
       totals.addWarnings(RESTART_WARNING);
     }
@@ -347,7 +376,9 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
     if (deferredFailure != null || ended) {
       return;
     }
-    if (result instanceof StorageResult.Assembled && pipeline.findStageName() != null) {
+    if (isFromOtherBuild && !(result instanceof StorageResult.Assembled)) {
+      restartAfterUpgrade();
+    } else if (result instanceof StorageResult.Assembled && pipeline.findStageName() != null) {
       planNextStage();
     } else if (result
         instanceof StorageResult.Assembled(String outputIdentity, String outputDigest)) {
@@ -361,10 +392,8 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
               + taskIndexes.size()
               + " output file(s); their tasks run again");
       scheduler.rerunOutputTasks(ledger.getKey(), taskIndexes);
-    } else if (result instanceof StorageResult.FilesMoved) {
-      // Unless this leader is deposed, its log was restored from a copy.
-      outbox.runWhenLeadershipConfirmed(
-          () -> recomputeJob("A commit that the log does not record has moved the job's files"));
+    } else if (result instanceof StorageResult.RestartRequired(String cause)) {
+      outbox.runWhenLeadershipConfirmed(() -> recomputeJob(cause));
     } else {
       onUnreadableInput("Cannot assemble the output: " + commit.describeFailure(result));
     }

@@ -69,6 +69,10 @@ final class ResubmissionPolicy {
     if (difference == Difference.NONE) {
       return Action.REATTACH;
     }
+    if (state == EarlierState.ACTIVE && difference == Difference.UNVERIFIABLE) {
+      throw createRejection(
+          "is running, but the release that accepted it logged no digest of its input; wait for it, or cancel it");
+    }
     if (state == EarlierState.ACTIVE) {
       throw createRejection(
           "is running, but its "
@@ -88,10 +92,10 @@ final class ResubmissionPolicy {
               "has committed, but "
                   + earlier.getOutputUri()
                   + " has been changed or replaced since; pass --overwrite to replace it";
-          case OUTPUT_UNVERIFIABLE ->
+          case UNVERIFIABLE ->
               "has committed, but a restored log, or that of an earlier release, cannot show that "
                   + earlier.getOutputUri()
-                  + " is still whole; pass --overwrite to replace it";
+                  + " is still whole and current; pass --overwrite to replace it";
           default ->
               "has committed, but "
                   + earlier.getOutputUri()

@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.core.view;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -29,6 +31,11 @@ public record AttemptCounts(
     long remoteInputBytes,
     Map<String, Long> inputBytesByHost,
     Map<RefusalReason, Long> refusedExtraWork) {
+  public AttemptCounts { // The maps are absent in a reply of an earlier release.
+    inputBytesByHost = requireNonNullElse(inputBytesByHost, Map.of());
+    refusedExtraWork = requireNonNullElse(refusedExtraWork, Map.of());
+  }
+
   public AttemptCounts add(AttemptCounts other) {
     Map<String, Long> bytesByHost = new TreeMap<>(inputBytesByHost);
     other.inputBytesByHost.forEach((host, bytes) -> bytesByHost.merge(host, bytes, Long::sum));

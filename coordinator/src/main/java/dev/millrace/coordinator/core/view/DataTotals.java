@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.core.view;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.Map;
 
 /** Records and bytes, summed over one winning attempt of each task. */
@@ -13,4 +15,8 @@ public record DataTotals(
     long outputRecords,
     long outputBytes,
     long badRecords,
-    Map<String, Long> skippedLines) {}
+    Map<String, Long> skippedLines) {
+  public DataTotals {
+    skippedLines = requireNonNullElse(skippedLines, Map.of()); // Absent in a reply of 0.2.0.
+  }
+}

@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.core.view;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,10 @@ public record JobReport(
     List<OutputFileView> outputFiles,
     Reconciliation reconciliation,
     @Nullable JobReport committedRun) {
+  public JobReport {
+    outputFiles = requireNonNullElse(outputFiles, List.of()); // Absent in a reply of 0.1.0.
+  }
+
   /** A pinned input file. */
   public record InputFileView(String uri, long length) {}
 

@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.core.view;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -33,4 +35,8 @@ public record JobStatus(
   /** Starts a warning of a committed job whose output was never seen at its path. */
   public static final String OUTPUT_REMOVED_WARNING =
       "The output was moved or deleted before the commit was confirmed.";
+
+  public JobStatus {
+    stages = requireNonNullElse(stages, List.of()); // Absent in a reply of 0.1.0.
+  }
 }

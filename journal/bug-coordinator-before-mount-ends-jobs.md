@@ -1,0 +1,14 @@
+# A leader without the data mount ended running jobs
+
+Found by a model testing the core. A coordinator led 3 s before the output's file system was mounted. Its jobs ended `UNKNOWN`, and an interrupted swap left a table absent for good.
+
+**Cause.** An absent staging directory counted as a deleted one.
+
+**Fix.** The plan holds the type and mount point of the output's file system. If the staging directory is absent and another file system is in its place, storage counts as unavailable.
+The identity of the output's parent would not do, because it cannot tell an unmounted parent from a deleted one.
+
+Jobs that 0.3.0 accepted have no such record. The deletion of an ended job's staging directory is not covered either, so a leader without the mount can leave one behind.
+
+**Tests.** `StagingDirectoryTest#tellsAnUnmountedDirectoryFromADeletedOne`, `LocalMountsTest`.
+
+**Cost.** On `file:`, one read of the mount table for each submission and two `stat` calls for each commit step. Not timed. A job whose file system never returns waits until an operator ends it as its status says.
