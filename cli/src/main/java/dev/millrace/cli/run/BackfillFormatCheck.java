@@ -15,6 +15,7 @@ import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.routing.RoutingStorage;
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -39,8 +40,10 @@ record BackfillFormatCheck(OutputOptions options, @Nullable Predicate<String> is
           path = path.getParent()) {
         part = findPart(storage, path.getParent());
       }
-      part.ifPresent(file -> checkFile(storage, file));
-    } catch (StorageException | TaskFailure _) {
+      if (part.isPresent()) {
+        checkFile(storage, part.get());
+      }
+    } catch (IOException | TaskFailure _) {
       // The client needs no access to the output, and a backfill may replace a damaged file.
     }
   }
@@ -63,7 +66,8 @@ record BackfillFormatCheck(OutputOptions options, @Nullable Predicate<String> is
                       file ->
                           !file.isDirectory()
                               && file.length() > 0
-                              && file.path().getName().startsWith("part-"));
+                              && directory.isPartition()
+                              && !file.path().getName().matches("[_.].*"));
       if (part.isPresent()) {
         return part;
       }
@@ -71,8 +75,17 @@ record BackfillFormatCheck(OutputOptions options, @Nullable Predicate<String> is
     return Optional.empty();
   }
 
-  private void checkFile(Storage storage, FileStatus file) {
-    InputFormat format = InputFormat.fromFileName(file.path().getName()).orElse(InputFormat.TSV);
+  private void checkFile(Storage storage, FileStatus status) throws IOException {
+    var file =
+        new InputFile(
+            status.path(), status.fileId(), status.length(), status.modificationTimeNanos());
+    InputFormat format = InputFormat.resolveFormat(storage, file, new JobSettings(Map.of()));
+    if (format == InputFormat.TEXT) {
+      if (!file.path().getName().matches("part-\\d+(\\.\\w+)?")) {
+        return; // Another tool's text may have any format.
+      }
+      format = InputFormat.TSV;
+    }
     if (!format.name().equals(options.format().name())) {
       throw createError(
           file, "another format", "pass --output-format " + format.name().toLowerCase(Locale.ROOT));
@@ -89,11 +102,7 @@ record BackfillFormatCheck(OutputOptions options, @Nullable Predicate<String> is
     }
   }
 
-  private static List<String> readFirstFields(
-      Storage storage, FileStatus status, String delimiter) {
-    var file =
-        new InputFile(
-            status.path(), status.fileId(), status.length(), status.modificationTimeNanos());
+  private static List<String> readFirstFields(Storage storage, InputFile file, String delimiter) {
     var firstByte = new InputSplit(List.of(new InputSplit.Range(file, 0, 1)));
     try (var input =
         new SplitInput(
@@ -112,7 +121,7 @@ record BackfillFormatCheck(OutputOptions options, @Nullable Predicate<String> is
   }
 
   private static IllegalArgumentException createError(
-      FileStatus file, String difference, String advice) {
+      InputFile file, String difference, String advice) {
     return new IllegalArgumentException(
         "--output names a partition of a table whose file %s has %s; %s, or pass --overwrite=all to write other files"
             .formatted(file.path(), difference, advice));

@@ -19,10 +19,11 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link ColumnCheck} of a job in the client. */
-record InputPreflight(JobDefinition job) {
+record InputPreflight(JobDefinition job, Predicate<StoragePath> pathFilter) {
   /**
    * Reports a mismatch as a failed job, also as JSON if {@code printsJson}. Files that are
    * unchecked after {@code timeoutMillis} are left to their tasks.
@@ -59,7 +60,7 @@ record InputPreflight(JobDefinition job) {
         PipelineGraph.fromSettings(job.program().settings()).isPresent()
             ? PipelineGraph.selectInputUris(job.program().settings(), inputName, job.inputUris())
             : job.inputUris();
-    List<StoragePath> paths = uris.stream().map(StoragePath::parse).toList();
+    List<StoragePath> paths = uris.stream().map(StoragePath::parse).filter(pathFilter).toList();
 
     try {
       return paths.isEmpty() ? List.of() : InputManifest.pinInputs(storage, paths, true).files();

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -21,7 +22,9 @@ import picocli.CommandLine.Spec;
 /** The options that run a job, or a sample of its maps, in this process. */
 public final class SequentialOptions {
   /** Storage that does not answer the client must not keep a job from its cluster. */
-  private static final long COLUMN_CHECK_TIMEOUT_MILLIS = 30_000;
+  private static final long REMOTE_CHECK_TIMEOUT_MILLIS = 30_000;
+
+  private static final long TOP_PRIORITY_CHECK_MILLIS = 500;
 
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command = CommandSpec.create();
@@ -61,10 +64,7 @@ public final class SequentialOptions {
         () -> {
           JobDefinition job = submission.applyPathRules(baseDefiner.call());
           if (commitsOutput()) {
-
-            new InputPreflight(job)
-                .checkColumns(
-                    submission.isJson(), sequential ? Long.MAX_VALUE : COLUMN_CHECK_TIMEOUT_MILLIS);
+            checkColumns(job, submission);
           }
           return totalOrder ? KeySampler.addKeyRanges(job, submission.getTaskTimeout()) : job;
         };
@@ -94,6 +94,18 @@ public final class SequentialOptions {
           Formats.escapeControlCharacters(ReplayHint.appendHint(failure, getArguments())));
     }
     return ExitCode.SUCCESS.getValue();
+  }
+
+  private void checkColumns(JobDefinition job, SubmitOptions submission)
+      throws InterruptedException, ExecutionException {
+    boolean isUrgent = !sequential && submission.hasTopPriority();
+    new InputPreflight(job, path -> sequential || path.isLocal())
+        .checkColumns(submission.isJson(), isUrgent ? TOP_PRIORITY_CHECK_MILLIS : Long.MAX_VALUE);
+    // An urgent job's cluster would idle while one client opened each file on HDFS.
+    if (!sequential && !isUrgent) {
+      new InputPreflight(job, path -> !path.isLocal())
+          .checkColumns(submission.isJson(), REMOTE_CHECK_TIMEOUT_MILLIS);
+    }
   }
 
   /** Returns false for a sample or a replay. */

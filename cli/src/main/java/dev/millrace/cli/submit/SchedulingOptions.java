@@ -155,4 +155,8 @@ public final class SchedulingOptions {
   private String getName(JobDefinition job) {
     return requireNonNullElse(name, job.program().name());
   }
+
+  boolean hasTopPriority() {
+    return priority != null && priority == ApiLimits.MAX_PRIORITY;
+  }
 }

@@ -66,6 +66,10 @@ public final class SubmitOptions {
     return scheduling.getTaskTimeout();
   }
 
+  public boolean hasTopPriority() {
+    return scheduling.hasTopPriority();
+  }
+
   public boolean isJson() {
     return json.isEnabled();
   }

@@ -140,6 +140,28 @@ class OutputColumnsTest extends LocalRunFixture {
         .isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"data_0.parquet", "part-00000-8f1c.c000"})
+  void backfillRecognizesParquetUnderAnyName(String fileName) throws IOException {
+    Path job = writeCopyJob("String dt, long cost");
+    writeInput("a.csv", "dt,cost\n06,5");
+    assertThat(runJob(job, "--partition-by=dt", "--output-format=parquet").exitCode()).isZero();
+    Files.move(output.resolve("dt=06/part-00000.parquet"), output.resolve("dt=06/" + fileName));
+    writeInput("a.csv", "dt,cost\n07,5");
+    output = output.resolve("dt=07");
+    assertThat(captureError(2, job, "--partition-by=dt")).contains("--output-format parquet");
+    assertThat(runJob(job, "--partition-by=dt", "--output-format=parquet").exitCode()).isZero();
+  }
+
+  @Test
+  void emptyFieldOfAnUntypedRowIsANull() throws IOException {
+    writeInput("a", "a\t\t1\n");
+    assertThat(computeParts("--mapper=cat", "--reducers=0", "--output-header"))
+        .containsExactly("column_1\tcolumn_2\tcolumn_3\na\t\t1\n");
+    replaceInputByOutput("--mapper=cat", "--reducers=0", "--partition-by=column_2");
+    assertThat(listNames(input)).containsExactly("column_2=__HIVE_DEFAULT_PARTITION__");
+  }
+
   private void replaceInputByOutput(Object... arguments) throws IOException {
     Outcome outcome = runJob(arguments);
     assertThat(outcome.exitCode()).as(outcome.stderr()).isZero();

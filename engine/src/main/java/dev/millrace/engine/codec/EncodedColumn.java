@@ -4,8 +4,13 @@ package dev.millrace.engine.codec;
  * How one column of an {@link EncodedRow} is encoded.
  *
  * @param isLast whether text has the unterminated form of a key's or a value's last column
+ * @param isUntyped whether it is a field of a row of text, in which an empty field also spells null
  */
-public record EncodedColumn(DataType type, Encoding encoding, boolean isLast) {
+public record EncodedColumn(DataType type, Encoding encoding, boolean isLast, boolean isUntyped) {
+  public EncodedColumn(DataType type, Encoding encoding, boolean isLast) {
+    this(type, encoding, isLast, false);
+  }
+
   /** Returns whether a writer of this column can write {@code other} too. */
   boolean isInterchangeable(EncodedColumn other) {
     return encoding == other.encoding && isLast == other.isLast && haveSameShape(type, other.type);

@@ -141,7 +141,7 @@ public final class TableSink implements RowSink {
   private EncodedColumn getTextColumn(int index) {
     if (index == textColumns.size()) {
       DataType type = TypeResolver.resolveClass(Text.class, "column_" + (index + 1));
-      textColumns.add(new EncodedColumn(type, Encoding.VALUE, true));
+      textColumns.add(new EncodedColumn(type, Encoding.VALUE, true, true));
     }
     return textColumns.get(index);
   }

@@ -49,10 +49,11 @@ final class ColumnEvidence {
         tally.addColumn(
             prefix + field.name() + nameSuffix, column.getPresence() == Presence.PRESENT);
       }
-      switch (column.getObservedNumberText()) {
-        case NORMALIZED -> tally.addNormalizedNumberColumn(prefix + field.name() + nameSuffix);
-        case TRAILING_ZERO -> tally.addTrailingZeroColumn(prefix + field.name() + nameSuffix);
-        case NONE -> {}
+      if (column.hasObservedNumberText(BatchColumn.NumberText.NORMALIZED)) {
+        tally.addNormalizedNumberColumn(prefix + field.name() + nameSuffix);
+      }
+      if (column.hasObservedNumberText(BatchColumn.NumberText.TRAILING_ZERO)) {
+        tally.addTrailingZeroColumn(prefix + field.name() + nameSuffix);
       }
       addDescendants(prefix + field.name() + ".", field, column);
     }

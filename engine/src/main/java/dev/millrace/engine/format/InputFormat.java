@@ -82,7 +82,7 @@ public enum InputFormat {
   }
 
   /** Returns the result of {@link #findNamedFormat}, else the format of the file's first bytes. */
-  static InputFormat resolveFormat(Storage storage, InputFile file, JobSettings settings)
+  public static InputFormat resolveFormat(Storage storage, InputFile file, JobSettings settings)
       throws IOException {
     Optional<InputFormat> format = findNamedFormat(file, settings);
     if (format.isPresent()) {

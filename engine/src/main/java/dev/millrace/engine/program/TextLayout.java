@@ -4,6 +4,7 @@ import dev.millrace.api.internal.CsvParser;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,7 @@ public record TextLayout(
    * @param keepsEmptyLines whether an empty line is a null in the file's only column
    * @param isDirective whether it is {@code #Fields:}, so that no record starts with {@code #}
    * @param numericColumnIndex a column with numbers in most of the first rows, or -1
+   * @param recordTest whether a line's fields, with quotes as data, could be a record of the job
    */
   @SuppressWarnings("ArrayRecordComponent") // Never modified or compared.
   public record Header(
@@ -87,7 +89,8 @@ public record TextLayout(
       boolean keepsBlankRows,
       boolean keepsEmptyLines,
       boolean isDirective,
-      int numericColumnIndex) {}
+      int numericColumnIndex,
+      Predicate<List<String>> recordTest) {}
 
   /**
    * The members of the JSON objects at one path in the first rows.

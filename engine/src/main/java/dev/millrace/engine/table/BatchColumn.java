@@ -4,7 +4,9 @@ import dev.millrace.api.Text;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,16 +32,18 @@ public abstract class BatchColumn {
 
   /** What {@link #getText} has returned that bears on whether one number has one text. */
   public enum NumberText {
-    NONE,
     /** A stored number, whose text has no trailing zeros. */
     NORMALIZED,
-    /** A cell such as {@code 123.0}, which may be a number or a version. */
+    /**
+     * A cell or a directory such as {@code 123.0} or {@code 1e-05}, which may be a number or a
+     * version.
+     */
     TRAILING_ZERO
   }
 
   private final String name;
   private final BatchColumn[] children;
-  private NumberText numberText = NumberText.NONE;
+  private final Set<NumberText> numberTexts = EnumSet.noneOf(NumberText.class);
 
   protected BatchColumn(String name) {
     this(name, List.of());
@@ -64,12 +68,12 @@ public abstract class BatchColumn {
     return children.length;
   }
 
-  public final NumberText getObservedNumberText() {
-    return numberText;
+  public final boolean hasObservedNumberText(NumberText expected) {
+    return numberTexts.contains(expected);
   }
 
   protected final void observeNumberText(NumberText observed) {
-    numberText = observed;
+    numberTexts.add(observed);
   }
 
   public Presence getPresence() {

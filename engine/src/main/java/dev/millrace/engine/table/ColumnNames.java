@@ -76,9 +76,13 @@ public final class ColumnNames {
       String[] parts = segments[index].split("=", 2);
       if (parts.length == 2 && normalizeName(HiveNames.unescape(parts[0])).equals(normalizedName)) {
         String value = HiveNames.parseValue(parts[1]);
-        return Optional.of(
+        var column =
             new ConstantColumn(
-                field.name(), value == null ? null : Text.of(value), BatchColumn.Presence.PRESENT));
+                field.name(), value == null ? null : Text.of(value), BatchColumn.Presence.PRESENT);
+        if (value != null && field.kind() == Field.Kind.TEXT) {
+          column.observeUntypedText(Text.of(value));
+        }
+        return Optional.of(column);
       }
     }
     return Optional.empty();

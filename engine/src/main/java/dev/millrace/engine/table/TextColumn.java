@@ -1,7 +1,10 @@
 package dev.millrace.engine.table;
 
 import dev.millrace.api.Text;
+import dev.millrace.api.TextAccess;
+import dev.millrace.api.internal.Numbers;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
@@ -19,6 +22,12 @@ public abstract class TextColumn extends BatchColumn {
 
   private static final Pattern GROUPED =
       Pattern.compile("[-+]?[1-9]\\d{0,2}(\\.\\d{3}){1,12}(,\\d+)?");
+
+  /** Follows an integer part. It needs a point or a sign, unlike the hexadecimal ID 12e45. */
+  private static final Pattern EXPONENT = Pattern.compile("(?i)(\\.\\d*e[-+]?|e[-+])\\d+");
+
+  /** A fraction with more places is no amount of money. */
+  private static final int MAX_MONEY_SCALE = 4;
 
   private boolean hasDecimalComma;
 
@@ -42,6 +51,29 @@ public abstract class TextColumn extends BatchColumn {
   /** Returns false if the value's format fixes its decimal separator, as for a number of JSON. */
   protected boolean isLocalized(int row) {
     return true;
+  }
+
+  /** Notes a text that spells a number otherwise than a stored number's text does. */
+  protected final void observeUntypedText(Text text) {
+    byte[] bytes = TextAccess.getBytes(text);
+    int start = TextAccess.getStart(text);
+    int end = TextAccess.getEnd(text);
+    int digitsStart = start < end && bytes[start] == '-' ? start + 1 : start;
+    int integerEnd = Numbers.skipDigits(bytes, digitsStart, end);
+    if (integerEnd == digitsStart || integerEnd == end) {
+      return;
+    }
+    int fractionEnd =
+        bytes[integerEnd] == '.' ? Numbers.skipDigits(bytes, integerEnd + 1, end) : integerEnd;
+    if (fractionEnd == end
+        ? bytes[end - 1] == '0'
+        : ((bytes[fractionEnd] | 0x20) == 'e'
+            && EXPONENT
+                .matcher(
+                    new String(bytes, integerEnd, end - integerEnd, StandardCharsets.ISO_8859_1))
+                .matches())) {
+      observeNumberText(NumberText.TRAILING_ZERO);
+    }
   }
 
   /** Returns a number with a decimal point and without grouping. */
@@ -88,7 +120,7 @@ public abstract class TextColumn extends BatchColumn {
     }
     if (Float.isFinite(value)
         && (text.getByteCount() > MAX_EXACT_FLOAT_BYTES || Math.abs(value) < Float.MIN_NORMAL)) {
-      checkNotRounded(text, value, Float.toString(value), "float");
+      checkNotRounded(text, value, Float.toString(value), "float", 8);
     }
     return value;
   }
@@ -99,7 +131,7 @@ public abstract class TextColumn extends BatchColumn {
     double value = parseDouble(text);
     if (Double.isFinite(value)
         && (text.getByteCount() > MAX_EXACT_DOUBLE_BYTES || Math.abs(value) < Double.MIN_NORMAL)) {
-      checkNotRounded(text, value, Double.toString(value), "double");
+      checkNotRounded(text, value, Double.toString(value), "double", 16);
     }
     return value;
   }
@@ -114,18 +146,28 @@ public abstract class TextColumn extends BatchColumn {
 
   /**
    * Throws unless {@code text} equals {@code shortest}, the shortest decimal that identifies {@code
-   * value}, or is {@code value} correctly rounded to its number of digits, as printf writes it.
+   * value}, or is {@code value} correctly rounded to its number of digits, as printf writes it. A
+   * long fraction of at least {@code fullPrecision} digits is an approximation already, whose last
+   * digits SQLite and pandas do not round correctly.
    */
-  private void checkNotRounded(Text text, double value, String shortest, String typeName) {
+  private void checkNotRounded(
+      Text text, double value, String shortest, String typeName, int fullPrecision) {
     if (text.contentEquals(shortest)) {
       return;
     }
     BigDecimal decimal = text.parseBigDecimal();
+    BigDecimal digits = decimal.stripTrailingZeros();
+    if (value != 0
+        && digits.precision() >= fullPrecision
+        && digits.scale() > MAX_MONEY_SCALE
+        && digits.precision() - digits.scale() < fullPrecision) {
+      return;
+    }
     BigDecimal error = new BigDecimal(value).subtract(decimal).abs();
     if (error.add(error).compareTo(decimal.ulp()) > 0
         && decimal.compareTo(new BigDecimal(shortest)) != 0) {
       throw createValueError(
-          "%s is not exactly a %s, which would round it to %s; declare the component as BigDecimal"
+          "%s is not exactly a %s, which would round it to %s; declare it as BigDecimal, or in Python as Decimal"
               .formatted(text, typeName, shortest));
     }
   }

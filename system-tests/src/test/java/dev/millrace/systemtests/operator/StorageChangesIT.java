@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.systemtests.SharedCluster;
 import dev.millrace.systemtests.client.CommandResult;
 import dev.millrace.systemtests.support.FileTrees;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -115,6 +116,20 @@ class StorageChangesIT {
 
   @Test
   void missingColumnOnHdfsFailsBeforeAnyFileIsMappedAndCommitsNothing() throws Exception {
+    checkMissingColumnOnHdfs("--priority=5", "--verify=sample");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "hdfs-maps-before-missing-column",
+      message = "exit code of a job with a missing column")
+  void missingColumnOnHdfsFailsBeforeAnyFileIsMappedAtTopPriority() throws Exception {
+    // A submitted job may map other files first, but only its submission is deterministic.
+    checkMissingColumnOnHdfs("--priority=9", "--detach");
+  }
+
+  private void checkMissingColumnOnHdfs(String priorityOption, String otherOption)
+      throws Exception {
     Path mappedSites = directory.resolve("mapped-sites");
     Path job =
         Files.writeString(
@@ -143,6 +158,8 @@ class StorageChangesIT {
           CommandResult result =
               cluster.runCommand(
                   "run",
+                  priorityOption,
+                  otherOption,
                   job,
                   "--reducers=0",
                   "--max-bad-records=9",
@@ -150,10 +167,12 @@ class StorageChangesIT {
                   root + "/input",
                   "--output",
                   root + "/output");
-          assertThat(result.exitCode()).isEqualTo(1);
+          assertThat(result.exitCode())
+              .as("exit code of a job with a missing column: %s", result.stderr())
+              .isEqualTo(1);
           assertThat(result.stderr()).contains("b.csv", "no column cost");
-          assertThat(Files.readString(mappedSites)).isEmpty();
           assertThat(hdfs.exists("/output")).isFalse();
+          assertThat(Files.readString(mappedSites)).isEmpty();
         }
       }
     }

@@ -146,7 +146,9 @@ final class PartitionedWriter implements RowWriter {
     var directory = new StringBuilder();
     for (int index = 0; index < partitionIndexes.length; index++) {
       byte[] text = row.formatText(partitionIndexes[index]);
-      if (text != null && text.length == 0) {
+      if (text != null && text.length == 0 && row.getColumn(partitionIndexes[index]).isUntyped()) {
+        text = null;
+      } else if (text != null && text.length == 0) {
         throw new IllegalArgumentException(
             ("--partition-by %s has empty text, which a directory name cannot tell from null; write"
                     + " another value, or a null in a column that is declared as Optional")

@@ -131,7 +131,7 @@ final class QuotingWriter implements RowWriter {
         // Many readers skip an empty line, so it is written only where "" is another value.
         appendField(NO_BYTES, isOnlyColumn && !(header != null && canBeEmpty(type)));
       } else if (text.length == 0) {
-        appendField(text, true);
+        appendField(text, isCsv || isOnlyColumn || !row.getColumn(index).isUntyped());
       } else {
         appendField(
             text,

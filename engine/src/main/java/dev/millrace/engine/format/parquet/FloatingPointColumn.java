@@ -4,6 +4,7 @@ import dev.millrace.api.Text;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import org.apache.parquet.format.Type;
 
 /** Floating-point numbers of 16, 32 and 64 bits. */
@@ -28,7 +29,7 @@ final class FloatingPointColumn extends ValueColumn {
   @Override
   public double getDouble(int row) {
     double value = readStoredValue(row);
-    return type == Type.DOUBLE ? value : Double.parseDouble(Float.toString((float) value));
+    return type == Type.DOUBLE ? value : Double.parseDouble(formatValue(row));
   }
 
   private double readStoredValue(int row) {
@@ -45,6 +46,9 @@ final class FloatingPointColumn extends ValueColumn {
   @Override
   public float getFloat(int row) {
     double value = readStoredValue(row);
+    if (type == Type.FIXED_LEN_BYTE_ARRAY) {
+      return widenFloat16((float) value);
+    }
     return (float) value == value || Double.isNaN(value) ? (float) value : super.getFloat(row);
   }
 
@@ -89,6 +93,19 @@ final class FloatingPointColumn extends ValueColumn {
 
   private String formatValue(int row) {
     double value = readStoredValue(row);
-    return type == Type.DOUBLE ? Double.toString(value) : Float.toString((float) value);
+    return type == Type.DOUBLE
+        ? Double.toString(value)
+        : Float.toString(type == Type.FLOAT ? (float) value : widenFloat16((float) value));
+  }
+
+  /** Returns the float of the shortest decimal that identifies the 16-bit number {@code value}. */
+  static float widenFloat16(float value) {
+    for (int digitCount = 1; Float.isFinite(value) && value != 0; digitCount++) {
+      float candidate = new BigDecimal(value).round(new MathContext(digitCount)).floatValue();
+      if (Float.floatToFloat16(candidate) == Float.floatToFloat16(value)) {
+        return candidate;
+      }
+    }
+    return value;
   }
 }

@@ -1,8 +1,6 @@
 package dev.millrace.engine.format.text;
 
 import dev.millrace.api.Text;
-import dev.millrace.api.TextAccess;
-import dev.millrace.api.internal.Numbers;
 import dev.millrace.engine.program.TextLayout.DecimalSeparator;
 import dev.millrace.engine.program.TextLayout.Header;
 import dev.millrace.engine.table.BatchColumn;
@@ -65,22 +63,9 @@ final class CellColumn extends TextColumn {
   @Override
   public Text getText(int row) {
     Text text = rows.getBlock().getCell(row, index);
-    if (isTextField
-        && hasTrailingZero(
-            TextAccess.getBytes(text), TextAccess.getStart(text), TextAccess.getEnd(text))) {
-      observeNumberText(NumberText.TRAILING_ZERO);
+    if (isTextField) {
+      observeUntypedText(text);
     }
     return text;
-  }
-
-  /** Returns whether a cell is a decimal number whose fraction ends with a zero. */
-  private static boolean hasTrailingZero(byte[] bytes, int start, int end) {
-    int digitsStart = start < end && bytes[start] == '-' ? start + 1 : start;
-    int point = Numbers.skipDigits(bytes, digitsStart, end);
-    return point > digitsStart
-        && point < end
-        && bytes[point] == '.'
-        && bytes[end - 1] == '0'
-        && Numbers.skipDigits(bytes, point + 1, end) == end;
   }
 }

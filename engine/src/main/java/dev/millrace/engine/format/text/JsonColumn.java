@@ -34,6 +34,7 @@ public final class JsonColumn extends TextColumn {
   private final @Nullable String jsonFile;
   private final boolean isTextField;
   private final boolean isOptional;
+  private final Field.Kind kind;
   private byte[] bytes = {};
   private long range = ByteRange.ABSENT;
   private long @Nullable [] elementRanges;
@@ -64,6 +65,7 @@ public final class JsonColumn extends TextColumn {
     this.jsonFile = jsonFile;
     this.fallback = fallback;
     isOptional = field.isOptional();
+    kind = field.kind();
     isTextField = field.kind() == Field.Kind.TEXT;
   }
 
@@ -87,7 +89,7 @@ public final class JsonColumn extends TextColumn {
   /** Other objects got the directory's value, although their own may be null. */
   private void checkEqualsDirectory(BatchColumn directory, String uri) {
     if (isNull(0) != directory.isNull(0)
-        || (!isNull(0) && !getText(0).equals(directory.getText(0)))) {
+        || (!isNull(0) && !readValue(this).equals(readValue(directory)))) {
       throw StorageFailures.toTaskFailure(
           new InvalidInputException(
               uri,
@@ -101,6 +103,16 @@ public final class JsonColumn extends TextColumn {
     range = ByteRange.ABSENT;
     isAbsent = true;
     wasAbsent = true;
+  }
+
+  private Object readValue(BatchColumn column) {
+    return switch (kind) {
+      case INT, LONG, DECIMAL -> column.getDecimal(0).stripTrailingZeros();
+      case FLOAT, DOUBLE -> column.getDouble(0);
+      case BOOLEAN -> column.getBoolean(0);
+      case INSTANT, DATE -> column.getInstant(0);
+      case TEXT, BYTES, RECORD, LIST, ANY -> column.getText(0);
+    };
   }
 
   @Override
@@ -216,6 +228,9 @@ public final class JsonColumn extends TextColumn {
     if (fallback == null) {
       throw createValueError(
           "the JSON object has no such member; declare the component as Optional to admit that");
+    }
+    if (fallback.hasObservedNumberText(NumberText.TRAILING_ZERO)) {
+      observeNumberText(NumberText.TRAILING_ZERO);
     }
     return fallback.getText(row);
   }

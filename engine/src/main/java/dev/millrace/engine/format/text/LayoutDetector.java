@@ -11,12 +11,15 @@ import dev.millrace.engine.program.TextLayout.JsonNames;
 import dev.millrace.engine.program.TextLayout.Quoting;
 import dev.millrace.engine.program.TextLayout.RepeatedHeader;
 import dev.millrace.engine.table.ColumnNames;
+import dev.millrace.engine.table.Field;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -217,7 +220,10 @@ final class LayoutDetector {
       if (start > firstStart
           && row.countValues() >= 2 * titleWidth
           && !row.values.getFirst().startsWith("# ")
-          && COLUMN_NAME.matcher(row.values.getFirst()).matches()
+          && (COLUMN_NAME.matcher(row.values.getFirst()).matches()
+              || row.values.stream()
+                  .anyMatch(value -> !value.isEmpty() && Character.isLetter(value.charAt(0)))
+              || (start > sample.findNextLine(firstStart) && titleWidth == 1))
           && hasWidthOfNextRows(row, SAMPLE_ROW_COUNT)) {
         if (row.values.stream().allMatch(COLUMN_NAME.asMatchPredicate())) {
           return start;
@@ -284,11 +290,25 @@ final class LayoutDetector {
             types.isBlankRowValid(),
             types.isEmptyLineNull(),
             isDirective(start),
-            types.numericColumnIndex),
+            types.numericColumnIndex,
+            createRecordTest(types, header, rows)),
         JsonNames.NONE,
         isQuoted && !isCsv && !header.hasQuotedField && !hasQuotedDelimiter(rows, width)
             ? width
             : 0);
+  }
+
+  /** A job that maps lines may read by index, and so accept every width of the first rows. */
+  private Predicate<List<String>> createRecordTest(
+      ColumnTypes types, SampleRow header, List<SampleRow> rows) {
+    if (options.fields().stream().anyMatch(field -> field.kind() != Field.Kind.ANY)) {
+      return types::isValidRecord;
+    }
+    Set<Integer> widths = new HashSet<>(Set.of(header.getWidth()));
+    if (requestedNames.isEmpty()) {
+      rows.stream().map(SampleRow::getWidth).filter(width -> width > 1).forEach(widths::add);
+    }
+    return values -> widths.contains(values.size());
   }
 
   /** Returns whether a row of one line has {@code width} fields only if quotes are not data. */

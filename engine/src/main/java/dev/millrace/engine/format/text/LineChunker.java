@@ -46,7 +46,8 @@ final class LineChunker {
   private final @Nullable CsvParser csvParser;
   private final InputTally tally;
   private final List<CsvParser> undeclaredParsers =
-      List.of(new CsvParser(','), new CsvParser(';'), new CsvParser(',', true, 0));
+      List.of(
+          new CsvParser(','), new CsvParser(';'), new CsvParser('|'), new CsvParser(',', true, 0));
   private final List<CsvParser> undeclaredTsvParsers =
       List.of(new CsvParser('\t'), new CsvParser('\t', true, 0));
   private final boolean checksTsvRecords;
@@ -86,7 +87,10 @@ final class LineChunker {
     this.layout = layout;
     csvParser = layout.isCsv() ? layout.createCsvParser(layout.delimiter()) : null;
     this.tally = tally;
-    checksTsvRecords = mayHaveQuotedTsv && layout.syntax() == Syntax.LINES;
+    checksTsvRecords =
+        mayHaveQuotedTsv
+            && (layout.syntax() == Syntax.LINES
+                || (layout.header() == null && layout.guessedFieldCount() > 0));
     bufferOffset = getStreamOffset(rangeStart);
     skipPrecedingLine();
   }
@@ -129,7 +133,7 @@ final class LineChunker {
         && layout.quoting() == TextLayout.Quoting.UNKNOWN
         && !PlainLines.isTsvOrJson(
             buffer, position, Math.min(end, position + PlainLines.SAMPLE_BYTES))) {
-      end = checkNoMultiLineRecord(end, ",;", this::checkSingleLineRecord);
+      end = checkNoMultiLineRecord(end, ",;|", this::checkSingleLineRecord);
     }
     if (checksTsvRecords && Bytes.containsByte(buffer, position, end, QUOTE)) {
       end = checkNoMultiLineRecord(end, "\t", this::checkSingleLineTsvRecord);
@@ -283,7 +287,7 @@ final class LineChunker {
     for (CsvParser parser : undeclaredTsvParsers) {
       long nextOffset = findNextRecord(parser, offset, false);
       SampleRow row = nextOffset > nextLineOffset ? parseRow(parser, offset, nextOffset) : null;
-      if (row != null && MultiLineRecords.hasIncompleteEnd(row)) {
+      if (row != null && row.countValues() > 1 && MultiLineRecords.hasIncompleteEnd(row)) {
         SampleRow next = readRow(parser, nextOffset);
         if (next == null || next.getWidth() == row.getWidth()) {
           throw new InvalidInputException(

@@ -1,10 +1,13 @@
 package dev.millrace.engine.format.text;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.engine.program.TextLayout;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -19,8 +22,9 @@ final class MultiLineRecords {
       "Pass --quoting double or backslash to join such lines, or --quoting none to read each as a"
           + " record";
 
+  /** Starts a line such as "click,5", but not "1,000 men". */
   private static final Pattern UNPADDED_DELIMITER =
-      Pattern.compile("(?<!\\d)[,;][^\\s\"']|[,;][^\\s\"'\\d]");
+      Pattern.compile("(?m)^(?!\\d+,\\d{3} )[\\w.:-]+[,;|]\\w");
 
   private MultiLineRecords() {}
 
@@ -36,9 +40,19 @@ final class MultiLineRecords {
     int[] counts = countFieldsByLine(bytes, start, end, layout.delimiter());
     int lastIndex = counts.length - 1;
     if (layout.header() != null) {
+      List<Boolean> areRecords =
+          new String(bytes, start, end - start, UTF_8)
+              .lines()
+              .filter(line -> !line.isEmpty())
+              .map(line -> new SampleRow(line.getBytes(UTF_8), layout.delimiter(), null, 0).values)
+              .map(layout.header().recordTest()::test)
+              .toList();
+      int quotedDelimiterCount = Arrays.stream(counts).sum() - counts.length - (width - 1);
       // A few bad records among the lines do not make the others part of a field.
-      return (counts[0] == width && counts[lastIndex] == width)
-          || 3 * Arrays.stream(counts).filter(count -> count == width).count() > 2L * counts.length;
+      return (areRecords.getFirst() && areRecords.getLast())
+          || 3 * Collections.frequency(areRecords, true) > 2 * areRecords.size()
+          || (layout.delimiter() == '\t'
+              && Math.min(quotedDelimiterCount, countInnerRecords(counts, 2)) > 1);
     }
     return Math.min(counts[0], counts[lastIndex]) >= width
         || countInnerRecords(counts, width) > 1

@@ -97,6 +97,9 @@ class AmbiguousLinesTest {
 
   @Test
   void linesThatAreValidOnlyTogetherAreJoined() {
+    String threeFields = "query\tcountry\tnote\n\"a\nb\"\t\"c\nd\"\t\"e\nf\"\n";
+    assertThat(createTester(PrintSearches.class, "a.tsv", threeFields).runJob().getRows())
+        .containsExactly("[a/b, [c/d]]");
     String content = "query\tcountry\n\"a\nb\"\tUS\nc\t\"d\ne\"\n";
     assertThat(createTester(PrintSearches.class, "a.tsv", content).runJob().getRows())
         .containsExactly("[a/b, [US]]", "[c, [d/e]]");
@@ -195,6 +198,61 @@ class AmbiguousLinesTest {
     JobTester tester = createTester(PrintLines.class, "a.tsv", content).enableHeader();
     assertThatThrownBy(tester::runJob).hasMessageContaining("--header-line");
     assertThat(tester.setInputOption(InputOption.HEADER_LINE, "1").runJob().getRows()).hasSize(41);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "He was silent.\nSo was she.\n\"Well,\" said he\npresently, \"she will (or\nmay,) marry,--\nsoon.\"\n",
+        "CHAPTER I\n\t\"I do not think that we\nshall see him.\"\n\tShe nodded.\n"
+      })
+  void speechInANovelIsLines(String content) {
+    assertThat(createTester(PrintLines.class, "a.txt", content).runJob().getRows())
+        .isEqualTo(content.replace('\t', '/').lines().toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1|a|ok\n2|b|\"first\nlast\"\n3|c|ok\n",
+        "1\tSmith, John\tok\n2\tDoe, Jane\t\"Main St\nParis, FR\"\n3\tRoe, Jim\tok\n"
+      })
+  void quotedLineBreakNeedsAnOptionWithAnyUndetectedDelimiter(String content) {
+    assertThatThrownBy(createTester(PrintLines.class, "a", content)::runJob)
+        .hasMessageContaining("line breaks inside quoted fields");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40})
+  void strayQuotesDoNotJoinRowsThatOmitTheirLastField(int wholeRowCount) {
+    String content =
+        "id\tquery\turl\n1\t\"exact\"\ta\n"
+            + "1\tb\tc\n".repeat(wholeRowCount)
+            + "2\tshoes\n3\t\"summer\n"
+            + "4\tshoes\n".repeat(wholeRowCount)
+            + "5\t27\"\n";
+    assertThatThrownBy(
+            createTester(PrintLines.class, "a.tsv", content.replace("27\"", "27\"\tb"))
+                    .enableHeader()
+                ::runJob)
+        .hasMessageContaining("--quoting");
+  }
+
+  @Test
+  void lineThatDoesNotFitTheTypesIsPartOfAField() {
+    String content = "cost,campaign\n2,\"Main St\nParis, FR\"\n";
+    JobTester tester =
+        createTester(PrintCosts.class, "a.txt", content)
+            .addInputFile("b.csv", "campaign,cost,country\nc,1,US");
+    assertThat(tester.runJob().getRows())
+        .containsExactly("[Main St/Paris, FR, 2, empty]", "[c, 1, [US]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Report\n2026,2027,site\n1,2,a\n", "Report\n\n2026,2027\n1,2\n"})
+  void numericFirstNameBelowATitleNeedsAnOption(String content) {
+    assertThatThrownBy(createTester(PrintLines.class, "a.csv", content).enableHeader()::runJob)
+        .hasMessageContaining("--header-line");
   }
 
   @Test

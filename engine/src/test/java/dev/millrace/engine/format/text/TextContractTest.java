@@ -460,6 +460,34 @@ class TextContractTest {
         .hasMessageContaining("both id and a similar name");
   }
 
+  @Test
+  void longFractionIsTheNearestFloatingPointNumber() {
+    String content =
+        "wide,narrow\n0.33333333333333331482,-122.419416\n37.630000000000002,0.3333333333333333";
+    assertThat(readRows(PrintRatios.class, "a.csv", content))
+        .containsExactly("[0.3333333333333333, -122.41942]", "[37.63, 0.33333334]");
+  }
+
+  @Test
+  void laterMemberIsComparedWithItsDirectoryByValue() {
+    String content =
+        "{\"@timestamp\":4}\n".repeat(FILLER_ROW_COUNT) + "{\"id\":7,\"@timestamp\":4}";
+    assertThat(readRows(PrintDocuments.class, "id=07/a.json", content)).containsOnly("[[7], 4]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a.csv, 'query\n1.5E7'",
+    "a.csv, 'query\n1e-05'",
+    "query=1.0/a.csv, 'country\nUS'",
+    "query=1.0/a.json, {}"
+  })
+  void exponentOrDirectoryIsNoTextBesideAStoredNumber(String path, String content) {
+    JobTester tester = createTester(PrintSearches.class, path, content);
+    tester.addInputFile("b.json", "{\"query\":1,\"country\":null}");
+    assertThatThrownBy(tester::runJob).hasMessageContainingAll("column query", "two keys");
+  }
+
   record Label(@Column("cost") String label, Optional<Long> cost) {}
 
   static class PrintLabels extends Print<Label> {}

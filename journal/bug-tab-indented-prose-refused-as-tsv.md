@@ -1,0 +1,9 @@
+# Indented prose was refused as TSV
+
+Found by a model testing the fixes of formats.
+
+- **How it showed.** A quoted paragraph after a tab failed the job.
+- **Cause.** The fix of [headerless-tsv-splits-record](bug-headerless-tsv-splits-record.md) did not exempt a lone quotation.
+- **Fix.** The record needs two values.
+- **Test.** `AmbiguousLinesTest.speechInANovelIsLines`.
+- **Cost.** None.
