@@ -49,6 +49,43 @@ class SubmissionTest {
         .isEqualTo(RejectionReason.CONFLICT);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    ", input.columns.0",
+    ", pipeline.0.setting.stage.input.0",
+    ", python.output-columns",
+    ", pipeline.2.setting.input.columns.1",
+    "python.columns, input.columns.0"
+  })
+  void reattachesToAJobThatWasLoggedWithoutInputColumns(@Nullable String loggedKey, String key) {
+    if (loggedKey != null) {
+      job.request.getProgramBuilder().putSettings(loggedKey, "price");
+    }
+    job.request.setRequestId("first");
+    cluster.runJob(job);
+
+    job.request
+        .setRequestId("second")
+        .getProgramBuilder()
+        .removeSettings("python.columns")
+        .putSettings(key, "price");
+    assertThat(cluster.submitJob(job).requestId()).isEqualTo("first");
+
+    job.request.getProgramBuilder().putSettings("input.header", "true");
+    assertThat(cluster.expectRejection(cluster.buildSubmission(job)))
+        .isEqualTo(RejectionReason.CONFLICT);
+  }
+
+  @Test
+  void refusesOtherInputColumnsThanTheLoggedOnes() {
+    job.request.getProgramBuilder().putSettings("input.columns.0", "price");
+    cluster.runJob(job);
+
+    job.request.getProgramBuilder().putSettings("input.columns.0", "cost");
+    assertThat(cluster.expectRejection(cluster.buildSubmission(job)))
+        .isEqualTo(RejectionReason.CONFLICT);
+  }
+
   @Test
   void runsAFailedIdAgainButOnlyReattachesARetryOfItsRequest() {
     job.request.setRequestId("first");

@@ -6,11 +6,15 @@ import dev.millrace.coordinator.core.event.RequestRejectedException;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.JobRequest;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** Checks job requests and callers' rights. */
 final class RequestValidator {
   private static final Pattern JOB_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:+-]{0,127}");
+  private static final Pattern DERIVED_SETTING_KEY =
+      Pattern.compile(
+          "(pipeline\\.\\d+\\.setting\\.)?(input\\.columns|stage\\.input)\\.\\d+|python\\.output-columns");
   private static final int MAX_NAME_LENGTH = 256;
   private static final int MAX_FILE_NAME_BYTES = 255;
   private static final int MAX_ATTEMPTS = 100;
@@ -62,8 +66,27 @@ final class RequestValidator {
   }
 
   /** Returns whether two requests have the same owner and describe the same output. */
-  static boolean isSameJob(JobRequest first, JobRequest second) {
-    return clearSchedulingOptions(first).equals(clearSchedulingOptions(second));
+  static boolean isSameJob(JobRequest earlier, JobRequest later) {
+    if (listDerivedKeys(earlier).isEmpty() && !listDerivedKeys(later).isEmpty()) {
+      // The client derives these settings from the job's files, whose digests are compared.
+      // Release 0.2.0 logged only a Python job's input columns, and under another key.
+      return isSameJob(
+          removeSettings(earlier, List.of("python.columns")),
+          removeSettings(later, listDerivedKeys(later)));
+    }
+    return clearSchedulingOptions(earlier).equals(clearSchedulingOptions(later));
+  }
+
+  private static List<String> listDerivedKeys(JobRequest request) {
+    return request.getProgram().getSettingsMap().keySet().stream()
+        .filter(DERIVED_SETTING_KEY.asMatchPredicate())
+        .toList();
+  }
+
+  private static JobRequest removeSettings(JobRequest request, List<String> keys) {
+    JobRequest.Builder result = request.toBuilder();
+    keys.forEach(result.getProgramBuilder()::removeSettings);
+    return result.build();
   }
 
   static void checkPriority(Caller caller, int priority) {
