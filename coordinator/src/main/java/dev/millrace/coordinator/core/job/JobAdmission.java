@@ -329,12 +329,12 @@ public final class JobAdmission {
 
   /** A logged job that exhausted the heap would also stop every successor. */
   private void checkTaskLimit(JobPlan plan) {
-    long taskCount = countTasks(plan);
+    long taskCount = StageAdmission.countTasks(plan);
     long activeCount =
         Stream.concat(
                 candidatePlans.values().stream(),
                 state.getActiveJobs().stream().map(JobLedger::getPlan))
-            .mapToLong(JobAdmission::countTasks)
+            .mapToLong(StageAdmission::countTasks)
             .sum();
     if (activeCount + taskCount > config.maxActiveTasks()) {
       throw new RequestRejectedException(
@@ -372,10 +372,6 @@ public final class JobAdmission {
               + (config.getMaxActiveBytes() >> 20)
               + " MiB in total; use fewer input files or a larger heap");
     }
-  }
-
-  private static long countTasks(JobPlan plan) {
-    return (long) plan.getSplitsCount() + plan.getReducerCount();
   }
 
   private void admitJob(Candidate candidate, JobPlan plan) {
