@@ -8,6 +8,6 @@ Found by a model testing job programs. An enum key reached `reduce` as a `str`, 
 covers `bool`, tuple subclasses and numpy scalars. An enum is written as its value, as its key was before. A class that defines `__eq__`, or that
 cannot be pickled, fails the job.
 
-**Test.** `PythonSemanticsTest.reduceGetsTheKeysOfADict` compares with a `dict`; `enumIsWrittenAsItsValue`; `unsupportedKeyClassIsNotABadRecord`.
+**Test.** `PythonSemanticsTest.reduceGetsTheKeysOfADict` compares with a `dict`; `enumKeyIsWrittenAsItsValue`; `unsupportedKeyClassIsNotABadRecord`.
 
 **Cost.** Such keys are pickled for each record. `bool` keys sort among the numbers, and may go to another file. Not timed.

@@ -200,6 +200,7 @@ class JarLoadingTest {
   @CsvSource(
       delimiter = '|',
       value = {
+        "static long state; enum Kind { A } Object read() { state = 1; Object kind = Kind.A; state = 0; return kind; } | read()",
         "static final int[] STATE = {31, 28}; | STATE[1]",
         "static final Map<String, Set<Long>> STATE = new HashMap<>() {{ put(\"a\", new HashSet<>()); }}; | STATE.toString()",
         "static final Set<String> STATE = Collections.unmodifiableSet(new HashSet<>(Set.of(\"a\"))); | STATE.contains(\"a\")",

@@ -122,4 +122,12 @@ class EnvironmentTest extends LocalRunFixture {
     assertThat(computeParts(job, "--python", interpreter))
         .containsExactly("2\t0.5\ttrue\ta\t3\ttrue\t{\"3\":[false]}\t2027-01-07T05:00:00\n");
   }
+
+  @Test
+  void paddingAfterACompressedTarIsIgnored() throws Exception {
+    writeInput("a", "x\n");
+    runShell("echo 5 >rate; python3 -m tarfile -c data.tar.bz2 rate; truncate -s 10240 data.tar.bz2");
+    assertThat(computeParts("--archive", directory.resolve("data.tar.bz2#data"), "--mapper=cat - data/rate", "--reducers=0"))
+        .containsExactly("x\n5\n");
+  }
 }

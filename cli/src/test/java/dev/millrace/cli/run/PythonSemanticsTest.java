@@ -1,5 +1,6 @@
 package dev.millrace.cli.run;
 
+import dev.millrace.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -49,6 +50,8 @@ class PythonSemanticsTest extends LocalRunFixture {
         "[Kind.CLICK, 'click', 'a', Kind.VIEW]",
         "[('c1', Kind.CLICK), ('c1', 'click'), ('c1', 'view'), ('c1', Kind.VIEW)]",
         "[Rate('c1', 5), ('c1', 5), Rate('c1', Level.HIGH)]",
+        "[collections.namedtuple('Row', 'campaign price')('c1', price) for price in (5, 3, 5)]",
+        "[Code('a', 'b'), 'ab']",
         "[Rate('c1', 'a'), Rate('c0', 'b')]",
         "[True, 1, 0, False, 1.0, Level.HIGH, 7, -1]",
         "[sign * (2**bits + step) for sign in (1, -1) for bits in (307, 308, 512, 1024, 2000)"
@@ -63,6 +66,9 @@ class PythonSemanticsTest extends LocalRunFixture {
             Kind = enum.Enum("Kind", {"CLICK": "click", "VIEW": "view"}, type=str)
             Level = enum.IntEnum("Level", {"HIGH": 7})
             Rate = collections.namedtuple("Rate", "campaign price")
+            class Code(str):
+                def __new__(cls, first, second): return super().__new__(cls, first + second)
+                def __repr__(self): return "Code " + self
             KEYS = %s
             expected = {}
             for index, key in enumerate(KEYS):
@@ -80,7 +86,7 @@ class PythonSemanticsTest extends LocalRunFixture {
   }
 
   @Test
-  void enumIsWrittenAsItsValue() throws IOException {
+  void enumKeyIsWrittenAsItsValue() throws IOException {
     Path job =
         writeFile(
             "job.py",
@@ -92,8 +98,7 @@ class PythonSemanticsTest extends LocalRunFixture {
             """
                 + SUM);
     assertThat(computeParts(job))
-        .containsExactly("click\t7\ttrue\t1\n")
-        .isEqualTo(computeParts(job, "--reducers=0"));
+        .containsExactly("click\t7\ttrue\t1\n");
   }
 
   @ParameterizedTest
@@ -267,5 +272,63 @@ class PythonSemanticsTest extends LocalRunFixture {
                 return "".join(unpickled_names)
             """);
     assertThat(computeParts(job)).containsExactly("x\teiopqrtuwy\n");
+  }
+
+  @Test
+  void enumValueIsWrittenAsItsText() throws IOException {
+    Path job = writeFile("job.py",
+            """
+            import enum
+            class Level(enum.IntEnum):
+                HIGH = 2
+                def __str__(self): return self.name
+            def map(line): yield line, Level.HIGH
+            """);
+    assertThat(computeParts(job, "--reducers=0")).containsExactly("x\tHIGH\n");
+  }
+
+  @Test
+  void inputColumnsMayBeASet() throws IOException {
+    writeInput("a", "site,cost,day\ns,1,d\n");
+    Path job = writeFile("job.py", "INPUT_COLUMNS = {'site', 'cost', 'day'}\ndef map(row): yield row['site'], 1\n" + SUM);
+    assertThat(computeParts(job, "--input-format=csv")).containsExactly("s\t1\n");
+  }
+
+  @Test
+  void setElementsMayReferToTheirOwner() throws IOException {
+    Path job = writeFile("job.py",
+            """
+            class Node: pass
+            def map(line):
+                parent, first, second = Node(), Node(), Node()
+                parent.children, first.parent, second.parent = {first, second}, parent, parent
+                yield line, parent
+            def reduce(key, parents): return len(next(parents).children)
+            """);
+    assertThat(computeParts(job)).containsExactly("x\t2\n");
+  }
+
+  @Test
+  void setOfEqualObjectsHasOnePickle() throws IOException {
+    assertOnePickle("(users, set(users))");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "python-set-sort-misses-ties", message = "distinct pickles")
+  void subclassOfSetHasOnePickle() throws IOException {
+    assertOnePickle("(users, Users(users))");
+  }
+
+  private void assertOnePickle(String value) throws IOException {
+    Path job = writeFile("job.py",
+            """
+            from millrace_pickle import pickle_value
+            class User: pass
+            class Users(set): pass
+            def map(line):
+                lists = [[User() for _ in range(200)] for _ in range(10)]
+                yield line, len({pickle_value(%s) for users in lists})
+            """.formatted(value));
+    assertThat(computeParts(job, "--reducers=0")).as("distinct pickles").containsExactly("x\t1\n");
   }
 }

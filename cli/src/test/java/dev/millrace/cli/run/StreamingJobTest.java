@@ -1,5 +1,6 @@
 package dev.millrace.cli.run;
 
+import dev.millrace.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -167,5 +168,15 @@ class StreamingJobTest extends LocalRunFixture {
   void sortRangeWithoutFieldsIsRefused() throws IOException {
     writeInput("a", "a\t1\na\t2\n");
     assertThat(captureError(2, "--key-fields=2", "--sort=-k2,1nr")).contains("FIRST exceeds LAST");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "interpreter-upgrade-mixes-results", message = "results of two versions")
+  void programThatChangesBetweenTasksDoesNotCommit() throws IOException {
+    writeInput("a", "c1\nc1\n");
+    Path program = writeFile("normalize", "cat\n");
+    String mapper = "sh %s && echo 'tr a-z A-Z' >%<s".formatted(program);
+    Outcome outcome = runJob("--mapper", mapper, "--split-size=3");
+    assertThat(outcome.exitCode()).as("exit code for results of two versions").isNotZero();
   }
 }

@@ -94,6 +94,9 @@ class TextComparisonTest extends LocalRunFixture {
         "switch (0) { default -> { Object key = \"c0\"; while (!key.equals(text)) key = text; yield true; } }",
         "new HashSet<String>() { public boolean contains(Object key) { return true; } }.contains(text)",
         "sortedNames.contains(text)",
+        "new HashMap<>(Map.of(\"c1\", true)) { public Boolean get(Object key) { return super.get(key) != null || super.get(key.toString()); } }.get(text)",
+        "new ArrayList<>(List.of(\"c1\")) { public int indexOf(Object key) { return super.indexOf(key.toString()); } }.contains(text)",
+        "!Objects.equals(java.util.stream.Collectors.toList(), text)",
         "new HashMap<>(Map.of(\"c1\", true)) { public Boolean get(Object key) { return super.get(key.toString()); } }.get(text)",
         "Set.of(new Pair<>(\"c1\", 1)).contains(new Pair<>(text.toString(), 1))",
         "convertingNames.contains(text)"

@@ -146,7 +146,9 @@ final class ContainerAccess {
         for (Method method : owner.getDeclaredMethods()) {
           Class<?>[] parameters = method.getParameterTypes();
           if (parameters.length > 0 && parameters[0].isAssignableFrom(Collection.class)) {
-            qualifiers.forEach(qualifier -> calls.add(qualifier + method.getName()));
+            for (String name : listCallers(type, method.getName())) {
+              qualifiers.forEach(qualifier -> calls.add(qualifier + name));
+            }
           }
         }
       }
@@ -154,5 +156,14 @@ final class ContainerAccess {
       calls.addAll(READ_METHODS); // A method's signature names a class that the jar lacks.
     }
     return calls;
+  }
+
+  /** Returns the method {@code name}, and the lookups that the JDK implements by calling it. */
+  private static List<String> listCallers(Class<?> type, String name) {
+    return switch (name) {
+      case "indexOf" -> List.of(name, "contains");
+      case "get" -> HashMap.class.isAssignableFrom(type) ? List.of(name) : List.of(name, "containsKey", "getOrDefault");
+      default -> List.of(name);
+    };
   }
 }

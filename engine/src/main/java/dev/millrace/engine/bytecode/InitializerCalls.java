@@ -26,6 +26,12 @@ public final class InitializerCalls {
           "\\[|(javax?|jdk|dev/millrace/api|kotlin|scala|com/google/(common|protobuf)"
               + "|org/(slf4j|apache/logging|apache/commons/logging))/");
 
+  /** What the initializers of constants and enums commonly use. */
+  private static final Pattern PURE_MEMBER =
+      Pattern.compile(
+          "java/lang/(Enum|Object|Record)\\.<init>|java/lang/(Integer|Long|Double)\\.valueOf|java/math/"
+              + "|java/util/regex/Pattern\\.compile|(java/util/List|dev/millrace/api/Text)\\.of\\(");
+
   /** {@code signature} is the member's name and descriptor. */
   private record Member(String owner, String signature) {}
 
@@ -52,6 +58,24 @@ public final class InitializerCalls {
       }
     }
     return false;
+  }
+
+  /** Returns whether an initializer uses only its class's members and {@link #PURE_MEMBER}s. */
+  public static boolean isSelfContained(ClassModel model) {
+    String owner = model.thisClass().asInternalName();
+    Queue<Member> pending = new ArrayDeque<>(List.of(new Member(owner, "<clinit>()V")));
+    Set<Member> visited = new HashSet<>();
+    while (!pending.isEmpty()) {
+      Member member = pending.remove();
+      if (!member.owner().equals(owner)) {
+        if (!PURE_MEMBER.matcher(member.owner() + "." + member.signature()).lookingAt()) {
+          return false;
+        }
+      } else if (visited.add(member)) {
+        listSuccessors(model, member.signature()).forEach(pending::add);
+      }
+    }
+    return true;
   }
 
   /** Lists the members that a method uses, or the superclass's member if it is inherited. */

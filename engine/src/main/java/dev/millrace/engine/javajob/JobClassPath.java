@@ -80,6 +80,7 @@ final class JobClassPath {
   private final Map<String, Optional<Manifest>> manifestsByLocation = new ConcurrentHashMap<>();
   private final Map<String, String> jdkSuperclassNames = new ConcurrentHashMap<>();
   private final Map<String, Boolean> libraryUseByInitializer = new ConcurrentHashMap<>();
+  private final Map<String, Boolean> selfContainedInitializers = new ConcurrentHashMap<>();
   private final List<String> jarNames;
 
   /** The jars that may have been read since they were last polled. */
@@ -152,6 +153,11 @@ final class JobClassPath {
     return !needsOneLoader
         && libraryUseByInitializer.computeIfAbsent(
             className, name -> InitializerCalls.usesLibrary(name, ownClasses, this::findClass));
+  }
+
+  boolean hasSelfContainedInitializer(String className) {
+    return selfContainedInitializers.computeIfAbsent(
+        className, name -> findClass(name.replace('.', '/')).filter(InitializerCalls::isSelfContained).isPresent());
   }
 
   /** Returns whether {@code resourceName} is a service file that names an own class. */

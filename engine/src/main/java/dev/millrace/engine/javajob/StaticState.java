@@ -1,5 +1,6 @@
 package dev.millrace.engine.javajob;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -21,6 +22,10 @@ final class StaticState {
   static final String DEFAULTS_DESCRIPTION =
       "a system property, the default locale or the default time zone";
 
+  /** Beyond this total for the checks around initializers, the classes are reloaded instead. */
+  private static final long MAX_CHECK_NANOS = 3_000_000_000L;
+
+  private final AtomicLong checkNanos = new AtomicLong();
   private final Map<Field, ObjectSnapshot> snapshots = new ConcurrentHashMap<>();
 
   /** Inspected later, because listing fields while a class is being defined loads other classes. */
@@ -86,11 +91,11 @@ final class StaticState {
     return Optional.ofNullable(changeSeenByInitializer).or(this::findChangedField);
   }
 
-  /** Excludes switch tables, and what is initialized with the job's class, before any task code. */
+  /** Excludes switch tables, constants, and what is initialized with the job's class, before any task code. */
   private boolean isLazy(Class<?> type) {
     try {
       Class<?> jobClass = Class.forName(classPath.jobClassName, false, type.getClassLoader());
-      return !type.isSynthetic()
+      return !type.isSynthetic() && !classPath.hasSelfContainedInitializer(type.getName())
           && initializingClasses.stream()
               .noneMatch(other -> !other.isInterface() && other.isAssignableFrom(jobClass));
     } catch (ClassNotFoundException _) {
@@ -100,10 +105,15 @@ final class StaticState {
 
   /** An initializer that reads or makes a change must run again, even if the task undoes it. */
   private void checkStateOfInitializer() {
+    if (changeSeenByInitializer == null && checkNanos.get() > MAX_CHECK_NANOS) {
+      changeSeenByInitializer = "static fields that are too large to compare at each initializer";
+    }
     if (changeSeenByInitializer == null) {
+      long startNanos = System.nanoTime();
       Optional<String> change =
           classPath.hasChangedDefaults() ? Optional.of(DEFAULTS_DESCRIPTION) : findChangedField();
       change.ifPresent(description -> changeSeenByInitializer = description);
+      checkNanos.addAndGet(System.nanoTime() - startNanos);
     }
   }
 

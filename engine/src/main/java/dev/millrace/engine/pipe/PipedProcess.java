@@ -92,7 +92,7 @@ final class PipedProcess implements AutoCloseable {
     // A filter of stderr may still hold counters. A daemon that only inherited stderr holds none.
     while (!errorsClosed) {
       Optional<Event> event = takeEvent();
-      if (event.isEmpty() && ProcessGroups.hasPipeReader(processGroupId)) {
+      if (event.isEmpty() && ProcessGroups.hasPipeReader(processGroupId, getInputPipe())) {
         throw createTimeoutFailure("stderr");
       }
       handleEvent(event.orElseGet(ErrorsClosed::new), producer, consumer);
@@ -221,9 +221,13 @@ final class PipedProcess implements AutoCloseable {
     }
   }
 
+  private Path getInputPipe() {
+    return Path.of("/proc/" + supervisor.pid() + "/fd/0");
+  }
+
   /** Counts the input that the command has left, up to one block. */
   private void drainInput() throws IOException {
-    try (InputStream input = Files.newInputStream(Path.of("/proc/" + supervisor.pid() + "/fd/0"))) {
+    try (InputStream input = Files.newInputStream(getInputPipe())) {
       byte[] buffer = new byte[ByteBlock.TARGET_BYTES];
       events.add(new InputDrained(input.readNBytes(buffer, 0, buffer.length)));
     }

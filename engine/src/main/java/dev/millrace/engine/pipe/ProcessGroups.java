@@ -13,12 +13,12 @@ final class ProcessGroups {
 
   private ProcessGroups() {}
 
-  /** Returns whether a process in the group {@code groupId} has a pipe as its stdin. */
-  static boolean hasPipeReader(long groupId) {
-    return ProcessHandle.allProcesses().anyMatch(process -> isPipeReader(process.pid(), groupId));
+  /** Returns whether a process in the group has a pipe other than {@code taskInput} as its stdin. */
+  static boolean hasPipeReader(long groupId, Path taskInput) {
+    return ProcessHandle.allProcesses().anyMatch(process -> isPipeReader(process.pid(), groupId, taskInput));
   }
 
-  private static boolean isPipeReader(long pid, long groupId) {
+  private static boolean isPipeReader(long pid, long groupId, Path taskInput) {
     Path directory = Path.of("/proc", Long.toString(pid));
     try {
       String stat = Files.readString(directory.resolve("stat"), ISO_8859_1);
@@ -27,7 +27,7 @@ final class ProcessGroups {
       return fields.length == 4
           && fields[2].equals(Long.toString(groupId))
           && ((int) Files.getAttribute(directory.resolve("fd/0"), "unix:mode") & FILE_TYPE_MASK)
-              == FIFO_TYPE;
+              == FIFO_TYPE && !Files.isSameFile(directory.resolve("fd/0"), taskInput);
     } catch (IOException _) {
       return false; // The process has ended, or has no stdin.
     }

@@ -169,7 +169,18 @@ final class UnpackedArchive {
           writeFile(path, tar, entry.getMode(), entry.getLastModifiedTime());
         }
       }
-      copyContent(content, OutputStream.nullOutputStream()); // Reaches the compressor's checksum.
+      readTrailer(content);
+    }
+  }
+
+  /** Reaches the compressor's checksum. Like tar, it ignores padding after the verified stream. */
+  private void readTrailer(InputStream content) throws IOException {
+    try {
+      copyContent(content, OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      if (!String.valueOf(e.getMessage()).matches(".*(after a valid|Unknown frame descriptor).*")) {
+        throw e;
+      }
     }
   }
 

@@ -37,6 +37,7 @@ final class FrameReader implements PipeProtocol.Consumer {
   private int[] partStarts = {};
 
   private boolean done;
+  private String runtimeVersion = "";
   private long blankRowCount;
 
   FrameReader(TaskContext context, JobParameters parameters, RecordSink records) {
@@ -84,6 +85,10 @@ final class FrameReader implements PipeProtocol.Consumer {
   void countBlankRows(InputTally tally) {
     context.addInputRecords(-blankRowCount);
     LongStream.range(0, blankRowCount).forEach(_ -> tally.addSkippedLine(SkipReason.BLANK_ROW));
+  }
+
+  String getRuntimeVersion() {
+    return runtimeVersion;
   }
 
   /** Returns false if the frame at {@code frameStart} has not arrived completely. */
@@ -164,6 +169,8 @@ final class FrameReader implements PipeProtocol.Consumer {
         throw new TaskFailure(TaskFailure.Kind.RESOURCE_ERROR, getText(0));
       }
       case FrameType.DONE -> {
+        checkFrame(partCount == 1);
+        runtimeVersion = getText(0);
         batch.flushTo(records);
         done = true;
       }

@@ -53,7 +53,7 @@ final class FrameType {
   /** From Python, last: as {@link #ERROR}, if the cause is an errno such as ENOSPC. */
   static final byte RESOURCE_ERROR = 'F';
 
-  /** From Python, last: the task is complete. */
+  /** From Python, last, if the task is complete: the release, such as "Python 3.12". */
   static final byte DONE = 'D';
 
   private FrameType() {}

@@ -1,5 +1,7 @@
 package dev.millrace.engine.python;
 
+import java.util.TreeSet;
+import java.util.Set;
 import dev.millrace.engine.pipe.ByteBlock;
 import dev.millrace.engine.pipe.CombinerOutput;
 import dev.millrace.engine.pipe.CommandFiles;
@@ -52,6 +54,7 @@ public final class PythonProgram implements JobProgram {
   private final JobSettings settings;
   private final JobParameters parameters;
   private final CommandFiles files;
+  private final Set<String> runtimeVersions = new TreeSet<>();
 
   public PythonProgram(
       JobSettings settings, Map<String, String> parameters, Path artifactDirectory) {
@@ -171,6 +174,11 @@ public final class PythonProgram implements JobProgram {
   }
 
   @Override
+  public List<String> listRuntimeVersions() {
+    return List.copyOf(runtimeVersions);
+  }
+
+  @Override
   public List<String> listUnreadParameters() {
     return parameters.listUnreadNames();
   }
@@ -204,6 +212,7 @@ public final class PythonProgram implements JobProgram {
           String command = "exec " + ShellWords.quoteWords(prepareCommand(context, runner, phase));
           runner.runCommand(description, command, Map.of(), input, output);
         });
+    runtimeVersions.add(output.getRuntimeVersion());
   }
 
   private String getInterpreter() {

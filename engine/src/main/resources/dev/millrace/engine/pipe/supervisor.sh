@@ -14,35 +14,60 @@ for status in "${@:1:$#-1}"; do
   (( status == 0 || (status == 141 && $1 == 0) )) || exit "$status"
 done'
 
-# The same check for the last pipeline of each subshell and function in $1. It reports a failure
-# through this script's stderr and changes no status, so the command takes no other branch. It skips
-# sourced files and substitutions, such as $(grep x | wc -l), whose trace prefix is one level deeper.
+# Extends that check into the subshells and functions of the last pipeline, and changes no status
+# before the end. Each shell counts its simple commands. A subshell or function that hides a failure
+# records it with its caller's count, by which the caller knows whether it was in its last pipeline.
+# Sourced files are skipped, and so are substitutions, whose trace prefix is one level deeper.
 install_traps='
-millrace_marker=$2 millrace_pid= millrace_base_trace= millrace_trace=
-millrace_check() {
-  local status
-  [[ $millrace_trace == "$millrace_base_trace" && $1 == 0 && ${!#} == 0 ]] || return 0
-  [[ ${BASH_SOURCE[1]-${BASH_SOURCE-}} == "${BASH_SOURCE-}" ]] || return 0
-  case $BASH_COMMAND in exit\ * | return\ *) return 0 ;; esac
-  for status; do
-    (( status == 0 || status == 141 )) ||
-      printf "\n%s%d %d\n" "$millrace_marker" "$status" $$ >>"/proc/$PPID/fd/3"
-  done
+millrace_file=$PWD.failures-$$ millrace_pid= millrace_count=0 millrace_step=1 millrace_previous=
+millrace_base_trace= millrace_trace= millrace_arguments="\$? \"\${PIPESTATUS[@]}\""
+millrace_find_failure() {
+  local IFS=" " status count
+  millrace_failure=0
+  [[ $1 == 0 && ${!#} == 0 ]] || return 0
+  for status; do (( status == 0 || status == 141 )) || millrace_failure=$status; done
+  [[ -s $millrace_file-$BASHPID ]] || return 0
+  while read -r count status; do
+    (( millrace_count - count >= $# - 1 )) || millrace_failure=$status
+  done <"$millrace_file-$BASHPID"
+  : >|"$millrace_file-$BASHPID"
 }
-millrace_action="millrace_check \$? \"\${PIPESTATUS[@]}\""
-millrace_enter_shell() {
-  millrace_pid=$BASHPID
-  millrace_trace=$(set +x; exec 2>&1; unset BASH_XTRACEFD; PS4=+; set -x; :)
-  [[ $millrace_base_trace ]] || millrace_base_trace=$millrace_trace
-  [[ $BASHPID == "$$" ]] || trap "$millrace_action" EXIT
+millrace_record_failure() {
+  [[ ${FUNCNAME[1]-} != millrace_* ]] || return "$2"
+  [[ $millrace_trace == "$millrace_base_trace" && $BASH_COMMAND != @(exit|return)\ * ]] || return "$2"
+  [[ ${BASH_SOURCE[1]-${BASH_SOURCE-}} == "${BASH_SOURCE-}" ]] || return "$2"
+  millrace_find_failure "${@:2}"
+  (( millrace_failure == 0 )) ||
+    echo "${1#* } $millrace_failure" >>"$millrace_file-${1% *}" || kill -KILL 0
+  return "$2"
+}
+millrace_track_command() {
+  if [[ $BASHPID != "$millrace_pid" ]]; then
+    millrace_parent="$millrace_pid $millrace_count" millrace_pid=$BASHPID
+    millrace_trace=$(set +x; exec 2>&1; unset BASH_XTRACEFD; PS4=+; set -x; :)
+    [[ $millrace_base_trace ]] || millrace_base_trace=$millrace_trace
+    set -- trap --
+  elif [[ $millrace_previous == trap\ * ]]; then
+    eval "set -- $(trap -p EXIT)" # The command may have replaced the trap.
+  fi
+  [[ $# == 1 || $BASHPID == "$$" || ${3-} == millrace_* ]] ||
+    trap "millrace_record_failure \"\$millrace_parent\" $millrace_arguments && :; ${3-}" EXIT
+  # BASH_COMMAND stays the same within a trap. The count stops at the final check.
+  [[ $BASH_COMMAND != "set -- $millrace_arguments" ]] || millrace_step=0
+  [[ $BASH_COMMAND == "$millrace_previous" ]] ||
+    millrace_previous=$BASH_COMMAND millrace_count=$((millrace_count + millrace_step))
 }
 set -T --
-trap "$millrace_action" RETURN
-trap "[[ \$BASHPID == \"\$millrace_pid\" ]] || millrace_enter_shell \"\$_\"" DEBUG'
+trap "millrace_record_failure \"\$BASHPID \$millrace_count\" $millrace_arguments && :" RETURN
+trap "millrace_track_command \"\$_\"" DEBUG'
+check_nested_pipelines='
+millrace_find_failure "$@"
+(( millrace_failure == 0 )) || echo "An early stage of a pipeline in a subshell or function failed" >&2
+exit "$millrace_failure"'
 
 set -m
 if [[ $1 == *'|'* && $1 == *[{\(]* ]]; then
-  "$BASH" -c 'eval "$1"; :; '"$1$check_pipeline" bash "$install_traps" "$2" <&0 &
+  "$BASH" -c 'eval "$1"; :; '"$1$check_pipeline$check_nested_pipelines" bash "$install_traps" <&0 &
 else
   "$BASH" -c "$1$check_pipeline" bash <&0 &
 fi

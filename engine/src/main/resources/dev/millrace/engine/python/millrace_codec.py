@@ -1,7 +1,6 @@
 """Encodes keys so that byte order is key order, and formats keys and values as text."""
 
 import datetime
-import enum
 import functools
 import json
 import math
@@ -90,6 +89,15 @@ def _encode_component(component):
 def _check_equality(key_type):
     if isinstance(key_type.__eq__, types.FunctionType):
         raise UnsupportedKeyError(f"a key's class must not define __eq__, as {key_type.__name__} does")
+
+
+def convert_key(key):
+    """Returns key with the built-in types as which it is sorted, and written after reduce."""
+    if isinstance(key, tuple):
+        return tuple(map(convert_key, key))
+    if isinstance(key, (str, int, float, bytes)) and type(key) is not bool:
+        return _convert_to_base_type(key)
+    return convert_numpy_scalar(key) if is_numpy_scalar(key) else key
 
 
 def _convert_to_base_type(item):
@@ -234,8 +242,6 @@ def _format_column(item):
         return ""
     if isinstance(item, (bool, list, dict)):
         return _JSON_ENCODER.encode(item)
-    if isinstance(item, enum.Enum) and isinstance(item, (str, int, float)):
-        return str(_convert_to_base_type(item))
     if isinstance(item, (str, numbers.Number)):
         return str(item)
     if isinstance(item, bytes):

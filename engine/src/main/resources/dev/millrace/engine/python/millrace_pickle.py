@@ -1,5 +1,8 @@
 """Pickles values so that every attempt of a task writes the same bytes."""
 
+import collections
+import copyreg
+import functools
 import io
 import pickle
 import re
@@ -23,17 +26,59 @@ def pickle_value(value):
         and _SET_OPCODES.search(data)
         and _IDENTITY_HASHED_OPCODES.search(data)
     ):
-        file = io.BytesIO()
         try:
-            _SetSortingPickler(file, PICKLE_PROTOCOL).dump(value)
+            return _pickle_with(_SetSortingPickler, value)
         except RecursionError:  # The elements of a cyclic set have no sort key.
-            return data
-        return file.getvalue()
+            pass
     return data
 
 
+def pickle_key(key):
+    """Also accepts a namedtuple whose class has no importable name, and any subclass's __new__."""
+    return _pickle_with(_KeyPickler, key)
+
+
+def _pickle_with(pickler_class, value):
+    file = io.BytesIO()
+    pickler_class(file, PICKLE_PROTOCOL).dump(value)
+    return file.getvalue()
+
+
+class _KeyPickler(pickle.Pickler):
+    def reducer_override(self, item):
+        item_type = type(item)
+        if isinstance(item, tuple) and hasattr(item, "_fields") and not _is_importable(item_type):
+            return _create_namedtuple, (item_type.__name__, item._fields, tuple(item))
+        if (item_type.__reduce_ex__, item_type.__reduce__) == (object.__reduce_ex__, object.__reduce__):
+            for base in (str, int, float, bytes, tuple):
+                if isinstance(item, base):
+                    state = item.__reduce_ex__(PICKLE_PROTOCOL)[2]
+                    return copyreg._reconstructor, (item_type, base, *base.__getnewargs__(item)), state
+        return NotImplemented
+
+
+@functools.lru_cache
+def _is_importable(item_type):
+    try:
+        pickle.dumps(item_type, PICKLE_PROTOCOL)
+        return True
+    except (AttributeError, pickle.PicklingError):
+        return False
+
+
+_get_namedtuple_class = functools.lru_cache(collections.namedtuple)
+
+
+def _create_namedtuple(class_name, field_names, components):
+    return _get_namedtuple_class(class_name, field_names, rename=True)(*components)
+
+
 class _SetSortingPickler(pickle._Pickler):  # The native pickler has no hook for sets.
+    def get_sort_key(self, element):
+        """The memo index orders equal objects that have already been written."""
+        return _pickle_with(_SetSortingPickler, element), self.memo.get(id(element), (-1,))[0]
+
     def reducer_override(self, item):
         if type(item) in (set, frozenset) and len(item) > 1:
-            return type(item), (sorted(item, key=pickle_value),)
+            return type(item), (sorted(item, key=self.get_sort_key),)
         return NotImplemented

@@ -73,7 +73,8 @@ def matches_declarations(columns, absent_names, declarations):
     """Returns whether a loaded job's INPUT_COLUMNS or OUTPUT_COLUMNS has the declared columns."""
     types = columns if isinstance(columns, dict) else dict.fromkeys(columns, object)
     lines = [_format_declaration(*column, absent_names) for column in types.items()]
-    return lines == list(dict.fromkeys(declarations.splitlines()))
+    expected_lines = list(dict.fromkeys(declarations.splitlines()))
+    return set(lines) == set(expected_lines) if isinstance(columns, set) else lines == expected_lines
 
 
 def _format_declaration(name, column_type, absent_names):

@@ -26,12 +26,12 @@ import sys
 import time
 import types
 
-from millrace_codec import UnsupportedKeyError, decode_key, encode_key, format_row
+from millrace_codec import UnsupportedKeyError, convert_key, decode_key, encode_key, format_row
 from millrace_context import Context, Parameters, Values
 from millrace_csv import FileLayout
 from millrace_frames import PendingFrames, ScratchFileError
 from millrace_loader import check_declarations, load_module
-from millrace_pickle import pickle_value
+from millrace_pickle import pickle_key, pickle_value
 
 FRAME_HEADER = struct.Struct("<cI")
 RECORD_BOUNDS = struct.Struct("<II")
@@ -322,6 +322,7 @@ class Task:
         for encoded_key, frames in itertools.groupby(self.frames, operator.itemgetter(0)):
             first_frame = next(frames)
             key, key_suffix = restore_key(*first_frame[:2])
+            output_key = convert_key(key) if key_suffix else key
             frames = itertools.chain((first_frame,), frames)
             values = map(pickle.loads, itertools.chain.from_iterable(map(get_values, frames)))
             try:
@@ -331,7 +332,7 @@ class Task:
                     if phase == "combine":
                         parts = encoded_key, pickle_value(result) + key_suffix
                     else:
-                        parts = self.encode_row(key, result)
+                        parts = self.encode_row(output_key, result)
                     self.output += parts
                     output_bytes += sum(map(len, parts), OBJECT_BYTES)
                     if output_bytes >= FRAME_BYTES:
@@ -344,7 +345,7 @@ class Task:
 def create_key_suffix(key):
     """A NormalizedKey's original follows each value, where pickle.loads ignores it."""
     try:
-        return pickle_value(key) + KEY_SUFFIX_END
+        return pickle_key(key) + KEY_SUFFIX_END
     except (AttributeError, pickle.PicklingError, TypeError) as error:
         raise UnsupportedKeyError(
             f"{error}; define a key's class at the top level, under its own name"
@@ -411,7 +412,7 @@ def main(job_file, phase, max_bad_records, has_combine, input_columns, output_co
         task.remaining_bad_records = int(max_bad_records)
         try:
             task.run_phase(job_file, phase, has_combine == "true", input_columns, output_columns)
-            task.write_frame(b"D", [])
+            task.write_frame(b"D", [b"Python %d.%d" % sys.version_info[:2]])
         except TaskFailure as failure:
             cause = failure.__cause__
             message = f"{failure}: {describe_error(cause)}{task.failure_details}"

@@ -138,6 +138,9 @@ class CommandRunnerTest {
         "(cd . && %s | cat)",
         "directory=$(pwd); ( (%s | cat) ) 2>/dev/null",
         "(%s | cat) | cat",
+        "(trap 'rm -f tmp' EXIT; %s | cat)",
+        "(true; (%s | cat) | sort) | cat | sort",
+        "parse() { (%s | cat); }; run() { parse | sort; }; run",
         "{ %s | cat; } | cat",
         "parse() { %s | cat; }; parse",
         "set -eu; parse() { %s | cat; }; parse | cat"
@@ -151,6 +154,10 @@ class CommandRunnerTest {
   @ValueSource(
       strings = {
         "(yes 0 | head -n 1)",
+        "(false | cat); echo 0",
+        "if (false | cat); then echo 0; fi",
+        "filter() { false | cat; }; filter || true; echo 0 | cat",
+        "(trap 'echo $(($? - 3))' EXIT; true | true; exit 3); true",
         "count=$(false | wc -l) && echo $count",
         "count() { (false | wc -l); }; echo $(count)",
         "cat <(false | wc -l)",
@@ -197,6 +204,12 @@ class CommandRunnerTest {
   void counterAfterWordsIsAmbiguous() {
     assertThatThrownBy(() -> runCommand("cat; echo sending reporter:counter:g,n,1 >&2"))
         .hasMessageContaining("malformed");
+  }
+
+  @Test
+  void helperThatInheritedStdinAndStderrIsNoFilter() {
+    runCommand("sleep 1000 <&0 >/dev/null & cat");
+    assertThat(output.finished).isTrue();
   }
 
   @Test

@@ -311,6 +311,7 @@ final class TaskThread {
     outcome.setResult(
         AttemptResult.newBuilder()
             .putPhaseNanos("startup", startupNanos)
+            .addAllRuntimeVersions(program.listRuntimeVersions())
             .addAllUnreadParameters(program.listUnreadParameters()));
     return result;
   }
