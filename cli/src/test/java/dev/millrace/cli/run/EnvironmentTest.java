@@ -126,8 +126,14 @@ class EnvironmentTest extends LocalRunFixture {
   @Test
   void paddingAfterACompressedTarIsIgnored() throws Exception {
     writeInput("a", "x\n");
-    runShell("echo 5 >rate; python3 -m tarfile -c data.tar.bz2 rate; truncate -s 10240 data.tar.bz2");
-    assertThat(computeParts("--archive", directory.resolve("data.tar.bz2#data"), "--mapper=cat - data/rate", "--reducers=0"))
+    runShell(
+        "echo 5 >rate; python3 -m tarfile -c data.tar.bz2 rate; truncate -s 10240 data.tar.bz2");
+    assertThat(
+            computeParts(
+                "--archive",
+                directory.resolve("data.tar.bz2#data"),
+                "--mapper=cat - data/rate",
+                "--reducers=0"))
         .containsExactly("x\n5\n");
   }
 }

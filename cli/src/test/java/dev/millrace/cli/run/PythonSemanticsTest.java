@@ -1,8 +1,8 @@
 package dev.millrace.cli.run;
 
-import dev.millrace.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -97,8 +97,7 @@ class PythonSemanticsTest extends LocalRunFixture {
             def map(line): yield (Kind.CLICK, Level.HIGH, True), 1
             """
                 + SUM);
-    assertThat(computeParts(job))
-        .containsExactly("click\t7\ttrue\t1\n");
+    assertThat(computeParts(job)).containsExactly("click\t7\ttrue\t1\n");
   }
 
   @ParameterizedTest
@@ -276,7 +275,9 @@ class PythonSemanticsTest extends LocalRunFixture {
 
   @Test
   void enumValueIsWrittenAsItsText() throws IOException {
-    Path job = writeFile("job.py",
+    Path job =
+        writeFile(
+            "job.py",
             """
             import enum
             class Level(enum.IntEnum):
@@ -290,13 +291,18 @@ class PythonSemanticsTest extends LocalRunFixture {
   @Test
   void inputColumnsMayBeASet() throws IOException {
     writeInput("a", "site,cost,day\ns,1,d\n");
-    Path job = writeFile("job.py", "INPUT_COLUMNS = {'site', 'cost', 'day'}\ndef map(row): yield row['site'], 1\n" + SUM);
+    Path job =
+        writeFile(
+            "job.py",
+            "INPUT_COLUMNS = {'site', 'cost', 'day'}\ndef map(row): yield row['site'], 1\n" + SUM);
     assertThat(computeParts(job, "--input-format=csv")).containsExactly("s\t1\n");
   }
 
   @Test
   void setElementsMayReferToTheirOwner() throws IOException {
-    Path job = writeFile("job.py",
+    Path job =
+        writeFile(
+            "job.py",
             """
             class Node: pass
             def map(line):
@@ -320,7 +326,9 @@ class PythonSemanticsTest extends LocalRunFixture {
   }
 
   private void assertOnePickle(String value) throws IOException {
-    Path job = writeFile("job.py",
+    Path job =
+        writeFile(
+            "job.py",
             """
             from millrace_pickle import pickle_value
             class User: pass
@@ -328,7 +336,8 @@ class PythonSemanticsTest extends LocalRunFixture {
             def map(line):
                 lists = [[User() for _ in range(200)] for _ in range(10)]
                 yield line, len({pickle_value(%s) for users in lists})
-            """.formatted(value));
+            """
+                .formatted(value));
     assertThat(computeParts(job, "--reducers=0")).as("distinct pickles").containsExactly("x\t1\n");
   }
 }

@@ -1,8 +1,8 @@
 package dev.millrace.cli.run;
 
-import dev.millrace.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

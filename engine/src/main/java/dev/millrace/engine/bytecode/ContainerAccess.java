@@ -162,7 +162,10 @@ final class ContainerAccess {
   private static List<String> listCallers(Class<?> type, String name) {
     return switch (name) {
       case "indexOf" -> List.of(name, "contains");
-      case "get" -> HashMap.class.isAssignableFrom(type) ? List.of(name) : List.of(name, "containsKey", "getOrDefault");
+      case "get" ->
+          HashMap.class.isAssignableFrom(type)
+              ? List.of(name)
+              : List.of(name, "containsKey", "getOrDefault");
       default -> List.of(name);
     };
   }

@@ -55,7 +55,8 @@ final class GenericRecords {
     List<Field> fields = new ArrayList<>();
     try {
       // The compiler makes the equals that it generates final.
-      if (type.isRecord() && !type.getModule().isNamed()
+      if (type.isRecord()
+          && !type.getModule().isNamed()
           && isGeneric(type)
           && Modifier.isFinal(type.getMethod("equals", Object.class).getModifiers())) {
         for (RecordComponent component : type.getRecordComponents()) {

@@ -64,7 +64,11 @@ public final class TextCheckRewriter {
           "java/util/Collections.frequency", "checkLookup",
           "java/util/Collections.disjoint", "checkBulkLookup");
   private static final Set<String> KEY_CONVERSIONS =
-      Set.of("java/lang/Object.toString", "java/lang/CharSequence.toString", "dev/millrace/api/Text.toString", "dev/millrace/api/Text.of");
+      Set.of(
+          "java/lang/Object.toString",
+          "java/lang/CharSequence.toString",
+          "dev/millrace/api/Text.toString",
+          "dev/millrace/api/Text.of");
   private static final String IS_EQUAL = "java/util/function/Predicate.isEqual";
 
   private TextCheckRewriter() {}
@@ -104,15 +108,22 @@ public final class TextCheckRewriter {
 
   private static byte[] rewriteMethods(ClassModel model, Predicate<MethodModel> filter) {
     return InstructionRewriter.applyTransform(
-        model, InstructionRewriter.createTransform(filter.and(method -> !isConvertingLookup(method)), TextCheckRewriter::rewriteInstruction));
+        model,
+        InstructionRewriter.createTransform(
+            filter.and(method -> !isConvertingLookup(method)),
+            TextCheckRewriter::rewriteInstruction));
   }
 
   /** A container's own lookup may try a key as it is before it converts it. */
   private static boolean isConvertingLookup(MethodModel method) {
     String descriptor = method.methodType().stringValue();
-    return CHECKS_BY_LOOKUP.containsKey(method.methodName() + descriptor.substring(0, descriptor.indexOf(')') + 1))
+    return CHECKS_BY_LOOKUP.containsKey(
+            method.methodName() + descriptor.substring(0, descriptor.indexOf(')') + 1))
         && JarClasses.getInstructions(method).stream()
-            .anyMatch(element -> element instanceof InvokeInstruction call && KEY_CONVERSIONS.contains(getQualifiedName(call.method())));
+            .anyMatch(
+                element ->
+                    element instanceof InvokeInstruction call
+                        && KEY_CONVERSIONS.contains(getQualifiedName(call.method())));
   }
 
   /** Returns false if the checks make {@code method}, or a jump in it, too long. */

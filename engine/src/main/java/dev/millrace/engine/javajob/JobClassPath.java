@@ -157,7 +157,11 @@ final class JobClassPath {
 
   boolean hasSelfContainedInitializer(String className) {
     return selfContainedInitializers.computeIfAbsent(
-        className, name -> findClass(name.replace('.', '/')).filter(InitializerCalls::isSelfContained).isPresent());
+        className,
+        name ->
+            findClass(name.replace('.', '/'))
+                .filter(InitializerCalls::isSelfContained)
+                .isPresent());
   }
 
   /** Returns whether {@code resourceName} is a service file that names an own class. */

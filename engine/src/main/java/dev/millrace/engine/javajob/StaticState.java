@@ -1,6 +1,5 @@
 package dev.millrace.engine.javajob;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -12,6 +11,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,11 +91,15 @@ final class StaticState {
     return Optional.ofNullable(changeSeenByInitializer).or(this::findChangedField);
   }
 
-  /** Excludes switch tables, constants, and what is initialized with the job's class, before any task code. */
+  /**
+   * Excludes switch tables, constants, and what is initialized with the job's class, before any
+   * task code.
+   */
   private boolean isLazy(Class<?> type) {
     try {
       Class<?> jobClass = Class.forName(classPath.jobClassName, false, type.getClassLoader());
-      return !type.isSynthetic() && !classPath.hasSelfContainedInitializer(type.getName())
+      return !type.isSynthetic()
+          && !classPath.hasSelfContainedInitializer(type.getName())
           && initializingClasses.stream()
               .noneMatch(other -> !other.isInterface() && other.isAssignableFrom(jobClass));
     } catch (ClassNotFoundException _) {

@@ -13,9 +13,12 @@ final class ProcessGroups {
 
   private ProcessGroups() {}
 
-  /** Returns whether a process in the group has a pipe other than {@code taskInput} as its stdin. */
+  /**
+   * Returns whether a process in the group has a pipe other than {@code taskInput} as its stdin.
+   */
   static boolean hasPipeReader(long groupId, Path taskInput) {
-    return ProcessHandle.allProcesses().anyMatch(process -> isPipeReader(process.pid(), groupId, taskInput));
+    return ProcessHandle.allProcesses()
+        .anyMatch(process -> isPipeReader(process.pid(), groupId, taskInput));
   }
 
   private static boolean isPipeReader(long pid, long groupId, Path taskInput) {
@@ -27,7 +30,8 @@ final class ProcessGroups {
       return fields.length == 4
           && fields[2].equals(Long.toString(groupId))
           && ((int) Files.getAttribute(directory.resolve("fd/0"), "unix:mode") & FILE_TYPE_MASK)
-              == FIFO_TYPE && !Files.isSameFile(directory.resolve("fd/0"), taskInput);
+              == FIFO_TYPE
+          && !Files.isSameFile(directory.resolve("fd/0"), taskInput);
     } catch (IOException _) {
       return false; // The process has ended, or has no stdin.
     }

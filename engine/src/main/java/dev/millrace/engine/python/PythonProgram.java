@@ -1,7 +1,5 @@
 package dev.millrace.engine.python;
 
-import java.util.TreeSet;
-import java.util.Set;
 import dev.millrace.engine.pipe.ByteBlock;
 import dev.millrace.engine.pipe.CombinerOutput;
 import dev.millrace.engine.pipe.CommandFiles;
@@ -25,6 +23,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Runs the functions map, combine and reduce of a Python file, in one process for each call. */
 public final class PythonProgram implements JobProgram {

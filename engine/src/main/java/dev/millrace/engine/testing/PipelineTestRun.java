@@ -105,16 +105,10 @@ final class PipelineTestRun implements SequentialPipeline.Environment {
     }
   }
 
-  /** A record's first line starts with a stage or a path in the random directory. */
-  private void addSavedLine(String line, List<String> badRecords) {
+  /** A saved line starts with a path, an offset and a reason, which are empty in a continuation. */
+  private static void addSavedLine(String line, List<String> badRecords) {
     String[] fields = line.split("\t", 4);
-    if (fields.length == 4
-        && (fields[0].startsWith("stage:")
-            || fields[0].contains("/" + directory.getFileName() + "/"))) {
-      badRecords.add(fields[3]);
-    } else {
-      badRecords.add(badRecords.removeLast() + "\n" + line);
-    }
+    badRecords.add(fields[0].isEmpty() ? badRecords.removeLast() + "\n" + fields[3] : fields[3]);
   }
 
   private static List<List<String>> readFiles(Path parent) throws IOException {
