@@ -8,6 +8,6 @@ Found by a model testing the cluster.
 
 **Fix.** A start that times out fails the attempt as a worker fault.
 
-**Test.** `ExecutorStartTest`.
+**Test.** `ExecutorStartTimeoutTest`.
 
 **Cost.** None known. The attempt still waits for the 120 s.

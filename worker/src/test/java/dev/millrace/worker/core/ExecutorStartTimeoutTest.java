@@ -19,7 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-final class ExecutorStartTest {
+final class ExecutorStartTimeoutTest {
   private final EventSchedule schedule = new EventSchedule(0);
   private final SimulatedMachine machine = new SimulatedMachine(schedule, false, false);
   private final List<AttemptEnded> endedAttempts = new ArrayList<>();
