@@ -7,11 +7,13 @@ rebuild's older data replaced it.
 
 **Fix.** A staging directory has a unique name, so it is visible along another job's URI only if both lead to one tree.
 `OutputAliases` computes where it would be, and the submission looks there before and after it creates its own. That also covers a
-bind mount and a Router, if the outer output has the same last name in both URIs.
+bind mount and a Router, if the outer output has the same last name in both URIs,
+or if the new output is a partition of a table that the other job replaces.
 
 **Rejected.** Ignoring the authority would refuse the same path on two different clusters, and a client cannot ask a NameNode for
 its namespace's ID through `ClientProtocol`.
 
-**Test.** `OutputAliasIT`.
+**Test.** `OutputAliasIT` and `OutputAliasesTest`.
 
-**Cost.** Two look-ups for each active job whose output has the name of a component of the new one, or the reverse. Not timed.
+**Cost.** Two look-ups for each active job whose output has the name of a component of the new one, or the reverse.
+A backfill also looks into the output of each active overwrite, so it waits if that storage is down. Not timed.

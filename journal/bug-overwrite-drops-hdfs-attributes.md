@@ -9,6 +9,7 @@ storage policy is copied [with the replication](bug-hdfs-overwrite-lowers-replic
 
 **Limits.** HDFS lets only a superuser set a quota, so another user's replacement still has none. Failing that user's finished job
 would protect no data. The attributes of files are not copied, because they often describe the old content.
+`HdfsStorageTest.aReplacementByAnOrdinaryUserKeepsTheQuota` is expected to fail.
 
 **Test.** `HdfsStorageTest.aReplacementKeepsTheAttributesAndQuotasOfItsDirectories` and
 `FileStorageTest.aReplacementKeepsTheAttributesOfItsDirectory`.

@@ -12,6 +12,7 @@ makes it. A deleted file is judged by its blocks and those times.
 
 **Limit.** HDFS stores no flag in the snapshot. A length that a flush of an append left looks like that of a closed file which was
 appended to later, and is read. Refusing every file that has grown would refuse the usual snapshot of an append-only log.
+`HdfsStorageTest.refusesASnapshotThatEndsAtAFlushOfAnAppend` is expected to fail.
 
 **Test.** `HdfsStorageTest.refusesASnapshotOfAFileThatWasOpen` and `readsASnapshotOfClosedFilesWhateverHappensToThemLater`.
 

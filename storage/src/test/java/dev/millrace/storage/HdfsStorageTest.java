@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.millrace.storage.hdfs.HdfsUser;
 import dev.millrace.storage.hdfs.TaskTokens;
 import dev.millrace.storage.routing.RoutingStorage;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -29,6 +30,7 @@ import org.apache.hadoop.fs.StorageType;
 import org.apache.hadoop.fs.XAttrSetFlag;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.ViewDistributedFileSystem;
+import org.apache.hadoop.hdfs.client.HdfsDataOutputStream.SyncFlag;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -142,6 +144,48 @@ class HdfsStorageTest extends StorageContract {
           .isEqualTo(1 << 30);
       assertThat(client.getNamenode().getQuotaUsage(table).getTypeQuota(StorageType.DISK))
           .isEqualTo(-1);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "snapshot-of-open-file-is-accepted",
+      message = "Expecting code to raise a throwable")
+  void refusesASnapshotThatEndsAtAFlushOfAnAppend() throws IOException {
+    StoragePath log = writeFile("log", "1\n");
+    try (var client = new DFSClient(URI.create(hdfs.getRoot().toString()), new Configuration())) {
+      client.allowSnapshot(root.path());
+      client.setReplication(log.path(), (short) 2);
+      try (var output =
+          client.append(log.path(), 4096, EnumSet.of(CreateFlag.APPEND), null, null)) {
+        output.writeBytes("15");
+        output.hsync(EnumSet.of(SyncFlag.UPDATE_LENGTH));
+        client.createSnapshot(root.path(), "nightly");
+        storage.setMode(log, 0600); // This fixes the length in the snapshot.
+        output.writeBytes("00\n");
+      }
+    }
+
+    assertThatThrownBy(() -> pinNames(root.resolve(".snapshot/nightly")))
+        .hasMessageContaining("still open");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "overwrite-drops-hdfs-attributes", message = "name quota")
+  void aReplacementByAnOrdinaryUserKeepsTheQuota() throws IOException {
+    storage.setOwner(root, "ana", "ana");
+    String table = root.resolve("table").path();
+    try (Storage user = HdfsUser.ofTokens("ana", Map.of(), new TaskTokens()).connect(root);
+        var client = new DFSClient(URI.create(hdfs.getRoot().toString()), new Configuration())) {
+      storage = user;
+      commitFiles(0022, "part-00000");
+      client.getNamenode().setQuota(table, 100, Long.MAX_VALUE, null);
+
+      commitFiles(0022, "part-00000");
+
+      assertThat(client.getNamenode().getQuotaUsage(table).getQuota())
+          .as("name quota")
+          .isEqualTo(100);
     }
   }
 

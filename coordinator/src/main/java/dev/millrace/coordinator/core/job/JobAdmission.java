@@ -25,6 +25,7 @@ import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.protocol.message.OverwriteMode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -419,6 +420,11 @@ public final class JobAdmission {
       OutputAliases.listStagingAliases(
               job.getPlan().getOutputUri(), job.getPlan().getStagingUri(), plan.getOutputUri())
           .forEach(uri -> jobIdsByAliasUri.put(uri, job.getId()));
+      // A mount of the table itself does not show the staging directory beside it.
+      if (job.getRequest().getOverwrite() != OverwriteMode.OVERWRITE_NONE
+          && plan.getOutputUri().contains("=")) {
+        jobIdsByOutput.put(job.getPlan().getOutputUri(), job.getId());
+      }
     }
     jobIdsByOutput.forEach(
         (otherUri, jobId) ->

@@ -13,7 +13,8 @@ final class OutputAliases {
 
   /**
    * Returns the URIs that {@code stagingUri}, which is beside {@code outputUri}, would have if that
-   * output overlapped {@code otherUri}. The outer output must have the same name in both.
+   * output overlapped {@code otherUri}. The outer output must have the same name in both, or be the
+   * table of the partition {@code outputUri}.
    */
   static List<String> listStagingAliases(String outputUri, String stagingUri, String otherUri) {
     List<String> output = List.of(outputUri.split("/", -1));
@@ -30,7 +31,7 @@ final class OutputAliases {
       }
     }
     for (int index = firstNameIndex; index < output.size() - 1; index++) {
-      if (output.get(index).equals(other.getLast())) {
+      if (output.get(index).equals(other.getLast()) || output.get(index + 1).contains("=")) {
         List<String> names = new ArrayList<>(other);
         names.addAll(output.subList(index + 1, output.size() - 1));
         aliases.add(String.join("/", names) + "/" + stagingName);
