@@ -7,7 +7,9 @@ Found by a model testing the commit path. While the state directory's volume was
 **Fix.** A process creates the log only before its first replay. Afterwards it waits while the log is absent, or ends before the last batch that the process has read or written, as
 an old copy below the mount point does.
 
-A process that starts on a bare mount point still creates a log. Coordinators have no local state, so this equals the first start of a cluster; the manual says how to prevent it.
+**Open.** A process that starts on a bare mount point still creates a log. Coordinators have no local state, so this equals the first start of a cluster. A marker in the key directory would not
+work, because the documented installation makes that read-only for them. An explicit initialization command would, but changes every installation. The manual says how to prevent it.
+The expected failure is `CoordinatorServerTest#createsNoLogWhenItIsRestartedWithoutItsMount`.
 
 **Test.** `CoordinatorServerTest#waitsWhileItsStateDirectoryIsAbsentOrOlder`.
 

@@ -33,6 +33,7 @@ import dev.millrace.protocol.transport.MessageServer;
 import dev.millrace.storage.Backfill;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.FileStorage;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -336,6 +337,20 @@ class CoordinatorServerTest {
     assertThat(callLeader(new Request.ListJobs()))
         .extracting(JobSummary::id)
         .containsExactly("billing");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "unmounted-state-directory-starts-empty-log",
+      message = "a log on the bare mount point")
+  void createsNoLogWhenItIsRestartedWithoutItsMount() throws Exception {
+    awaitLeader(startServer("first"), "first").close();
+    Files.move(directory.resolve("state"), directory.resolve("unmounted"));
+    CoordinatorService service = startServer("first").getService();
+    for (int count = 0; count < 3_000 && !service.getLeadership().leading(); count++) {
+      Thread.sleep(10);
+    }
+    assertThat(directory.resolve("state/log")).as("a log on the bare mount point").doesNotExist();
   }
 
   private static void redirectLink(Path link, Path target) throws IOException {
