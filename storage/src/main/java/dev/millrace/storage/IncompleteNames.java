@@ -8,7 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Refuses the files and directories whose names show that their writer has yet to rename them. */
-final class IncompleteNames {
+public final class IncompleteNames {
   private static final String COPYING_SUFFIX = "._COPYING_";
 
   /**
@@ -49,9 +49,13 @@ final class IncompleteNames {
                 marker.group()));
   }
 
+  public static boolean hasMarker(String name) {
+    return MARKER.matcher(name).find();
+  }
+
   /** Notes a path whose whole name an input spells out. */
   void addNamedPath(StoragePath path) {
-    if (MARKER.matcher(path.getName()).find()) {
+    if (hasMarker(path.getName())) {
       namedPaths.add(path);
     }
   }
@@ -74,7 +78,7 @@ final class IncompleteNames {
     String stem = directory.getName().substring(0, marker.start());
     return directory.isPartition()
         && !marker.group().equals(COPYING_SUFFIX)
-        && stem.matches("[^=]+=[^-0-9].*")
+        && !stem.matches("[^=]+=-?[0-9]([-0-9._ TZ]|%3A)*")
         && !storage.exists(directory.getParent().resolve(stem));
   }
 }

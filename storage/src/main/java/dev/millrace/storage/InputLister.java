@@ -357,7 +357,10 @@ final class InputLister {
     addToScope(directory);
     List<LocatedStatus> listing = prefetchedListings.remove(directory);
     List<LocatedStatus> entries =
-        (listing == null ? storage.listLocated(directory) : listing)
+        (listing == null
+                ? storage.listLocated(
+                    directory, name -> nameFilter.test(name) && !isTemporaryName(name))
+                : listing)
             .stream()
                 .filter(entry -> nameFilter.test(entry.status().path().getName()))
                 .sorted(Comparator.comparing(entry -> entry.status().path().path()))
@@ -390,6 +393,13 @@ final class InputLister {
           });
     }
     return entries;
+  }
+
+  /** Writers keep files under such names until they are complete, so these vanish all the time. */
+  private static boolean isTemporaryName(String name) {
+    return name.startsWith(".")
+        || (name.startsWith("_") && !name.contains("="))
+        || IncompleteNames.hasMarker(name);
   }
 
   private static void checkClosed(LocatedStatus entry) throws StorageException {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * A thread-safe hierarchical file store. {@code RoutingStorage} serves every supported URI.
@@ -47,6 +48,16 @@ public interface Storage extends AutoCloseable {
     FileStatus status = getStatus(path);
     List<FileStatus> entries = status.isDirectory() ? listDirectory(path) : List.of(status);
     return entries.stream().map(entry -> new LocatedStatus(entry, List.of(), false)).toList();
+  }
+
+  /**
+   * Like {@link #listLocated(StoragePath)}. Storage that reads the names before their statuses
+   * reads them again if an entry that {@code isRequired} accepts vanishes in between, as a renamed
+   * one does.
+   */
+  default List<LocatedStatus> listLocated(StoragePath directory, Predicate<String> isRequired)
+      throws StorageException {
+    return listLocated(directory);
   }
 
   /**

@@ -12,8 +12,10 @@ import java.net.UnixDomainSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -153,6 +155,39 @@ class InputListerTest {
     runAfterEachListing("link-1", () -> fail("link-0 is the same directory"));
 
     assertThat(listNames("logs/" + "*/".repeat(9) + "*.tsv")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kind=.tmp/a", "kind=1st_floor.temp/a"})
+  void readsAnUnescapedTextValueThatEndsLikeASuffix(String name) throws IOException {
+    createFiles(name);
+
+    assertThat(listNames("")).containsExactly(name);
+  }
+
+  @Test
+  void requiresOnlyTheNamesOfPossibleInputFilesToStay() throws IOException {
+    createFiles("logs/06-a");
+    List<String> requiredNames = new ArrayList<>();
+    var files = new FileStorage();
+    storage =
+        (Storage)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Storage.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("listLocated")) {
+                    @SuppressWarnings("unchecked") // The parameter isRequired.
+                    var isRequired = (Predicate<String>) arguments[1];
+                    Stream.of("06-b", "07-b", ".06-b", "_06-b", "06-b.tmp")
+                        .filter(isRequired)
+                        .forEach(requiredNames::add);
+                  }
+                  return method.invoke(files, arguments);
+                });
+
+    assertThat(listNames("logs/*06-*")).containsExactly("logs/06-a");
+    assertThat(requiredNames).containsOnly("06-b");
   }
 
   private void runAfterEachListing(String directoryName, Executable action) {

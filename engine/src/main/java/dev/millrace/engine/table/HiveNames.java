@@ -3,6 +3,7 @@ package dev.millrace.engine.table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.api.internal.Utf8;
+import dev.millrace.storage.IncompleteNames;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,11 @@ public final class HiveNames {
         escaped.append(character);
       }
     }
-    // DuckDB also reads "null", in any letter case, as null.
     String value = escaped.toString();
+    if (IncompleteNames.hasMarker(value)) { // A listing would take it for a staging directory.
+      value = value.replace(".", escapeCharacter('.'));
+    }
+    // DuckDB also reads "null", in any letter case, as null.
     return value.equals(NULL_VALUE) || value.equalsIgnoreCase("null")
         ? escapeCharacter(value.charAt(0)) + value.substring(1)
         : value;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.IoErrors;
+import dev.millrace.storage.LocatedStatus;
 import dev.millrace.storage.OverflowDetector;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
@@ -31,9 +32,11 @@ import java.nio.file.attribute.UserDefinedFileAttributeView;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** Storage on a POSIX file system. */
 public final class FileStorage implements Storage {
@@ -96,9 +99,21 @@ public final class FileStorage implements Storage {
     }
   }
 
-  /** An entry that vanishes may have been renamed, so the names are then read again. */
   @Override
   public List<FileStatus> listDirectory(StoragePath directory) throws StorageException {
+    return listStatuses(directory, _ -> false);
+  }
+
+  @Override
+  public List<LocatedStatus> listLocated(StoragePath directory, Predicate<String> isRequired)
+      throws StorageException {
+    return listStatuses(directory, isRequired).stream()
+        .map(entry -> new LocatedStatus(entry, List.of(), false))
+        .toList();
+  }
+
+  private List<FileStatus> listStatuses(StoragePath directory, Predicate<String> isRequired)
+      throws StorageException {
     Map<Path, FileStatus> statusesByEntry = new HashMap<>();
     try {
       for (int round = 0; round < MAX_LISTING_ROUND_COUNT; round++) {
@@ -113,8 +128,12 @@ public final class FileStorage implements Storage {
             findStatus(path).ifPresent(status -> statusesByEntry.put(entry, status));
           }
         }
-        if (statusesByEntry.keySet().containsAll(entries)) {
-          return entries.stream().map(statusesByEntry::get).toList();
+        if (entries.stream()
+            .allMatch(
+                entry ->
+                    statusesByEntry.containsKey(entry)
+                        || !isRequired.test(entry.getFileName().toString()))) {
+          return entries.stream().map(statusesByEntry::get).filter(Objects::nonNull).toList();
         }
       }
     } catch (IOException e) {

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Passes each call to the storage system that its path names. A process needs one instance. */
 public final class RoutingStorage implements Storage {
@@ -77,6 +78,12 @@ public final class RoutingStorage implements Storage {
   @Override
   public List<LocatedStatus> listLocated(StoragePath path) throws StorageException {
     return selectStorage(path).listLocated(path);
+  }
+
+  @Override
+  public List<LocatedStatus> listLocated(StoragePath directory, Predicate<String> isRequired)
+      throws StorageException {
+    return selectStorage(directory).listLocated(directory, isRequired);
   }
 
   @Override
