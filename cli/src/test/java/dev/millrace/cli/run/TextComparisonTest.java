@@ -41,6 +41,7 @@ class TextComparisonTest extends LocalRunFixture {
       strings = {
         "Set.of(List.of(\"c1\", 1)).contains(List.of(text, 1))",
         "java.util.function.Predicate.isEqual(\"c1\").test(text)",
+        "new LinkedList<>(List.of(\"c1\")) { public String get(int index) { throw new Error(); } }.contains(text)",
         "Set.of(new Pair<>(\"c1\", 1), new Pair<>(\"c3\", 1)).contains(new Pair<>(text, 1))",
         "new Pair<>(1, List.of(new Pair<>(text, 2))).equals(new Pair<>(1, List.of(new Pair<>(\"c1\", 2))))",
         "new HashMap<>(Map.of(\"c1\", true)) { public Boolean get(Object key) { return getOrDefault(key, false); } }.get(text)",

@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -11,19 +12,28 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Hashtable;
 import java.util.Iterator;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Lets {@link TextChecks} read a job's collections and maps without running the job's code. */
 final class ContainerAccess {
-  /** Classes that compare by equals, and whose iterators call no overridable method. */
+  /** Classes that compare by equals, and whose spliterators call no overridable method. */
   private static final List<Class<?>> ITERABLE_SUPERCLASSES =
       List.of(
-          ArrayList.class, ConcurrentHashMap.class, HashMap.class, HashSet.class, Hashtable.class);
+          ArrayDeque.class,
+          ArrayList.class,
+          ConcurrentHashMap.class,
+          HashMap.class,
+          HashSet.class,
+          Hashtable.class,
+          LinkedList.class);
 
   private static final Set<String> READ_METHODS =
       Set.of(
@@ -86,7 +96,11 @@ final class ContainerAccess {
     MethodHandle accessor = SUPER_ACCESSORS.get(container.getClass()).orElse(null);
     try {
       Object result = accessor == null ? null : accessor.invoke(container);
-      return result instanceof Set<?> keys ? keys.iterator() : (Iterator<?>) result;
+      return switch (result) {
+        case Set<?> keys -> keys.iterator();
+        case Spliterator<?> elements -> Spliterators.iterator(elements);
+        case null, default -> null;
+      };
     } catch (Error error) {
       throw error;
     } catch (Throwable _) {
@@ -107,8 +121,8 @@ final class ContainerAccess {
           MethodHandles.privateLookupIn(type, MethodHandles.lookup())
               .findSpecial(
                   type.getSuperclass(),
-                  isMap ? "keySet" : "iterator",
-                  MethodType.methodType(isMap ? Set.class : Iterator.class),
+                  isMap ? "keySet" : "spliterator",
+                  MethodType.methodType(isMap ? Set.class : Spliterator.class),
                   type));
     } catch (ReflectiveOperationException _) {
       return Optional.empty();

@@ -166,10 +166,10 @@ public final class TextChecks {
   /** Searches linearly, because the container's own lookup may call an overridden method. */
   private static boolean inspectSubclassLookup(Object container, @Nullable Object key) {
     Iterator<?> elements = ContainerAccess.iterateWithoutOverrides(container);
-    if (elements == null || !elements.hasNext()) {
-      return elements == null;
-    }
     try {
+      if (elements == null || !elements.hasNext()) {
+        return elements == null;
+      }
       Object element = elements.next();
       Object converted = convertLike(key, element, 0);
       if (converted == null) {
