@@ -13,6 +13,10 @@ was seen to disappear, only a listing without any change counts, and the input i
 after four listings of which each holds the files of the one before, so a file is missed only if it is renamed during all four and
 escapes each.
 
+A stress test moved two files between two local directories without a pause, and one accepted listing lacked both: reading a directory
+again until nothing vanishes favors the moments at which the files are elsewhere. A vanished name now counts as a disappearance too
+(`InputListerTest.refusesAnInputWhoseFileEscapesEveryListing`).
+
 **Test.** `InputListerTest.findsAFileThatMovesIntoADirectoryThatWasAlreadyListed`, `acceptsADirectoryInWhichFilesKeepArriving` and
 `refusesADirectoryInWhichFilesKeepBeingRenamed`.
 

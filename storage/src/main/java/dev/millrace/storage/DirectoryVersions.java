@@ -5,7 +5,9 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /** The modification times of a listing's directories, each from before its entries were read. */
 final class DirectoryVersions {
@@ -23,6 +25,16 @@ final class DirectoryVersions {
 
   private final Map<StoragePath, Version> versionsByPath = new HashMap<>();
   private boolean hasRecentChange;
+  private @Nullable StoragePath vanishedPath;
+
+  /** Notes a possible input that was renamed or deleted while its directory was read. */
+  void addVanishedPath(StoragePath path) {
+    vanishedPath = path;
+  }
+
+  Optional<StoragePath> findVanishedPath() {
+    return Optional.ofNullable(vanishedPath);
+  }
 
   /** Ignores anything but a directory. */
   void addStatus(FileStatus status) {

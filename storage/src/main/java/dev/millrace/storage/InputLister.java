@@ -359,7 +359,15 @@ final class InputLister {
     List<LocatedStatus> entries =
         (listing == null
                 ? storage.listLocated(
-                    directory, name -> nameFilter.test(name) && !isTemporaryName(name))
+                    directory,
+                    vanishedName -> {
+                      boolean isRequired =
+                          nameFilter.test(vanishedName) && !isTemporaryName(vanishedName);
+                      if (isRequired) {
+                        directories.addVanishedPath(directory.resolve(vanishedName));
+                      }
+                      return isRequired;
+                    })
                 : listing)
             .stream()
                 .filter(entry -> nameFilter.test(entry.status().path().getName()))

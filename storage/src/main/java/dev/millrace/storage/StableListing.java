@@ -36,7 +36,10 @@ final class StableListing {
       if (directories.areUnchanged(storage)) {
         return manifest;
       }
-      removedPath = findRemovedFile(previousFiles, manifest.files()).orElse(removedPath);
+      removedPath =
+          findRemovedFile(previousFiles, manifest.files())
+              .or(directories::findVanishedPath)
+              .orElse(removedPath);
       if (removedPath == null && count == GROWING_LISTING_COUNT) {
         return manifest;
       }

@@ -53,7 +53,7 @@ public interface Storage extends AutoCloseable {
   /**
    * Like {@link #listLocated(StoragePath)}. Storage that reads the names before their statuses
    * reads them again if an entry that {@code isRequired} accepts vanishes in between, as a renamed
-   * one does.
+   * one does. It consults {@code isRequired} only for entries that have vanished.
    */
   default List<LocatedStatus> listLocated(StoragePath directory, Predicate<String> isRequired)
       throws StorageException {

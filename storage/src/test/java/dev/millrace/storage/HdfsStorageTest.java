@@ -2,6 +2,7 @@ package dev.millrace.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -48,12 +49,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class HdfsStorageTest extends StorageContract {
   private static HdfsProcesses hdfs;
+  private static Path hdfsDirectory;
   private static Storage sharedStorage;
 
   @BeforeAll
   @Timeout(180)
   static void startHdfs(@TempDir Path directory) throws Exception {
     hdfs = new HdfsProcesses(directory, List.of(), Map.of());
+    hdfsDirectory = directory;
     sharedStorage = new RoutingStorage(Map.of());
     hdfs.startDaemons("namenode", "datanode0", "datanode1");
     HdfsProcesses.awaitWritable(sharedStorage, hdfs.getRoot());
@@ -186,6 +189,52 @@ class HdfsStorageTest extends StorageContract {
       assertThat(client.getNamenode().getQuotaUsage(table).getQuota())
           .as("name quota")
           .isEqualTo(100);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "snapshot-of-closed-file-refused",
+      message = "or may have been when the snapshot was taken")
+  void readsASnapshotOfAClosedFileThatWasReadAndLaterAppendedTo() throws IOException {
+    StoragePath log = writeFile("log", "1\n");
+    try (var client = new DFSClient(URI.create(hdfs.getRoot().toString()), new Configuration())) {
+      client.setTimes(log.path(), -1, System.currentTimeMillis() + 3_600_000); // A later read.
+      client.setReplication(log.path(), (short) 2);
+      client.allowSnapshot(root.path());
+      client.createSnapshot(root.path(), "nightly");
+      try (var output =
+          client.append(log.path(), 4096, EnumSet.of(CreateFlag.APPEND), null, null)) {
+        output.writeBytes("2\n");
+      }
+    }
+
+    assertThatCode(() -> pinNames(root.resolve(".snapshot/nightly"))).doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "corrupt-under-replicated-input-hangs",
+      message = "others that may be intact are unreachable")
+  void corruptUnderReplicatedFileFailsPermanentlyForEveryUser() throws IOException {
+    StoragePath file = writeFile("input", "x"); // Its replication is 3, on two DataNodes.
+    try (var client = new DFSClient(URI.create(hdfs.getRoot().toString()), new Configuration())) {
+      var block = client.getLocatedBlocks(file.path(), 0).get(0).getBlock();
+      for (String dataNode : List.of("datanode0", "datanode1")) {
+        Files.writeString(
+            hdfsDirectory.resolve(
+                "%s/data/current/%s/current/finalized/subdir0/subdir%d/%s"
+                    .formatted(
+                        dataNode,
+                        block.getBlockPoolId(),
+                        (block.getBlockId() >> 8) & 31,
+                        block.getBlockName())),
+            "y");
+      }
+    }
+
+    try (Storage user = HdfsUser.ofTokens("ana", Map.of(), new TaskTokens()).connect(root)) {
+      assertThatThrownBy(() -> user.readFile(file)).isExactlyInstanceOf(StorageException.class);
     }
   }
 

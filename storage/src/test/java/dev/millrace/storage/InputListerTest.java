@@ -190,6 +190,29 @@ class InputListerTest {
     assertThat(requiredNames).containsOnly("06-b");
   }
 
+  @Test
+  void refusesAnInputWhoseFileEscapesEveryListing() throws IOException {
+    createFiles("logs/a");
+    var files = new FileStorage();
+    storage =
+        (Storage)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Storage.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("listLocated")) {
+                    Files.delete(Files.createFile(directory.resolve("logs/moving")));
+                    @SuppressWarnings("unchecked") // The parameter isRequired.
+                    var isRequired = (Predicate<String>) arguments[1];
+                    assertThat(isRequired.test("moving")).isTrue();
+                  }
+                  return method.invoke(files, arguments);
+                });
+
+    assertThatThrownBy(() -> listNames("logs"))
+        .hasMessageContaining("moving was renamed or deleted");
+  }
+
   private void runAfterEachListing(String directoryName, Executable action) {
     Storage target = storage;
     storage =

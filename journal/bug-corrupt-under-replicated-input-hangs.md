@@ -1,0 +1,15 @@
+# A job waits on an under-replicated block whose replicas are all corrupt
+
+Found by a model testing the fixes of storage. With replication 3 on two DataNodes and both replicas corrupt, the job of an
+ordinary HDFS user waits without end. This bug is open.
+
+**Cause.** The fix of [corrupt-replica-while-other-is-down-fails-job](bug-corrupt-replica-while-other-is-down-fails-job.md) waits
+for a replica that a dead DataNode may hold. The NameNode gives the same locations for both situations, and its reports of
+DataNodes need the superuser.
+
+**Fix.** None. Undoing that fix would fail jobs whose input is intact, whereas this job cannot succeed anyway, and says why it
+waits. Lowering the file's replication makes it fail.
+
+**Test.** `HdfsStorageTest.corruptUnderReplicatedFileFailsPermanentlyForEveryUser` is expected to fail.
+
+**Cost.** Release 0.3.0 failed this job.
