@@ -30,15 +30,19 @@ final class TableFormats {
   private static final Pattern HIVE_DIRECTORY =
       Pattern.compile("(base_\\d{7,}|(delete_)?delta_\\d{7,}_\\d{7,}(_\\d{4,})?)(_v\\d+)?");
 
-  /** Such a name, with dates or epoch times, is Hive's only if its files have Hive's names too. */
+  /**
+   * Such a name, with dates, epoch times or unpadded numbers, is Hive's only if its files have
+   * Hive's names too.
+   */
   private static final Pattern DATED_DIRECTORY =
       Pattern.compile(
-          "(base|delta)(_((19|20)\\d\\d[01]\\d[0-3]\\d|[0-3]\\d[0-3]\\d(?<!00)20\\d\\d|\\d{10,}))+(_\\d{4,})?");
+          "(base|delta)(_((19|20)\\d\\d[01]\\d[0-3]\\d|[0-3]\\d[0-3]\\d(?<!00)20\\d\\d|\\d{10,}))+(_\\d{4,})?"
+              + "|(base|delta)(_[1-9]\\d{6})+");
 
   private static final Pattern HIVE_FILE =
       Pattern.compile("(bucket_\\d{5}|\\d{6}_\\d+(_copy_\\d+)?)(_\\d+)?(\\.\\w+)?");
   private static final Pattern ICEBERG_METADATA_FILE =
-      Pattern.compile("(v\\d+|\\d{5,}-.*|(\\d+-)?[-0-9a-f]{36})(\\.gz)?\\.metadata\\.json(\\.gz)?");
+      Pattern.compile("(v\\d+|\\d{5}-.*|(\\d+-)?[-0-9a-f]{36})(\\.gz)?\\.metadata\\.json(\\.gz)?");
 
   /** Delta Lake, Hudi and Iceberg store no rows as text, but their files need not have a suffix. */
   private static final Pattern TEXT_FILE =

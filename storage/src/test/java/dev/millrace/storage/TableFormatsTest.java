@@ -93,7 +93,8 @@ class TableFormatsTest {
     "Iceberg, table/metadata/v2.metadata.json, table/dt=1/a.parquet",
     "Iceberg, table/metadata/00001-0b6f1c52-3c1e-4f0a-9d55-6a1f1f0f8a01.gz.metadata.json, table/000000_0",
     "Hive ACID, note, table/delta_10000001_10000001_0000/a.csv",
-    "Hive ACID, note, table/base_1000000/a.csv",
+    "Hive ACID, note, table/base_1000000/000000_0",
+    "Hive ACID, note, table/delta_1000000_1000000_0000/a.csv",
     "Hive ACID, note, table/base_20270107/bucket_00000",
     "Hive ACID, note, table/base_20270107_v0000042/a.csv",
     "Hive ACID, note, table/base_0000002/HIVE_UNION_SUBDIR_1/000000_0"
@@ -112,6 +113,9 @@ class TableFormatsTest {
   @ParameterizedTest
   @CsvSource({
     "note, base_20270107/a.csv",
+    "note, base_1000000/run-1/a.tsv",
+    "note, delta_2027001_2027007/a.tsv",
+    "metadata/20270107-export.metadata.json, data/a",
     "note, base_07012027/a.csv",
     "note, delta_20270106_20270107/a.parquet",
     "note, delta_1799280000_1799366400/a.parquet",

@@ -1,0 +1,15 @@
+# Plain directories were refused as Hive or Iceberg tables
+
+Found by a model testing the fixes of storage. Files below `base_1000000` or `delta_2027001_2027007` were refused. No release had
+this bug.
+
+**Cause.** The fix of [hive-acid-write-id](bug-hive-acid-write-id.md) took any seven digits as proof. The pattern for Iceberg's
+metadata also took a date for a version.
+
+**Fix.** Seven digits without padding need a statement ID, a `_v` suffix or a file with one of Hive's names. A longer Iceberg
+version needs a UUID.
+
+**Test.** `TableFormatsTest.readsAFileThatOnlyResemblesATablesFile`.
+
+**Cost.** A Hive table with such write IDs is not recognized if it has only bases, and `LOAD DATA` has kept the names of all their
+files.
