@@ -1,10 +1,10 @@
 package dev.millrace.engine.javajob;
 
+import dev.millrace.engine.codec.CheckedRecords;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
-import dev.millrace.engine.scratch.CheckedRecords;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;

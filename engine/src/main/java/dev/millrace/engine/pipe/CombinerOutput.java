@@ -1,11 +1,11 @@
 package dev.millrace.engine.pipe;
 
+import dev.millrace.engine.codec.CheckedRecords;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
-import dev.millrace.engine.scratch.CheckedRecords;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;

@@ -1,9 +1,9 @@
 package dev.millrace.engine.sequential;
 
+import dev.millrace.engine.codec.CheckedRecords;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.TaskFailure;
-import dev.millrace.engine.scratch.CheckedRecords;
 import dev.millrace.storage.IoErrors;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;

@@ -1,4 +1,4 @@
-package dev.millrace.engine.scratch;
+package dev.millrace.engine.codec;
 
 import java.io.DataInput;
 import java.io.DataOutput;
