@@ -9,6 +9,8 @@ Found by a model testing the operator's tools.
 **Fix.** The clean-up runs while the log is stalled, and keeps the artifacts of such jobs. A candidate whose fence finds no space deletes the artifacts that no job in the log needs and that are
 over ten minutes old. Jobs still wait until the artifacts are due, for up to 20 minutes.
 
-**Test.** `ContainmentTest.listsTheArtifactsThatASuccessorMayNeedWhileTheLogIsStalled`, `ArtifactStoreTest.candidateFreesOnlyOldArtifactsWithoutAJob`.
+**Failed attempt.** The candidate's deletion at first stayed attached to the leader's log writer, where it ended the leadership on a full disk. The case passed nevertheless, but ten minutes too early.
+
+**Test.** `CoordinatorServerTest.onlyACandidateDeletesArtifactsWhenItsLogWriteFindsNoSpace`, `ContainmentTest.listsTheArtifactsThatASuccessorMayNeedWhileTheLogIsStalled`, `ArtifactStoreTest.candidateFreesOnlyOldArtifactsWithoutAJob`.
 
 **Cost.** A submission that spans such a takeover may lose a reused artifact, and must then be repeated.

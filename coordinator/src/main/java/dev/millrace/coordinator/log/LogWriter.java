@@ -91,7 +91,7 @@ public final class LogWriter {
   }
 
   /** Durably appends {@code records}, all or none, and returns the length of the batch file. */
-  int appendBatch(List<ByteString> records) throws LeadershipLostException {
+  public int appendBatch(List<ByteString> records) throws LeadershipLostException {
     LogPosition current = position;
     int length =
         publishBatch(

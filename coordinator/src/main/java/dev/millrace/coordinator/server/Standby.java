@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -185,15 +186,19 @@ final class Standby {
         }
         if (takeOver) {
           role.becomeCandidate();
+          // The writer keeps its backoff, and a leader must not touch the reader again.
+          var isFencing = new AtomicBoolean(true);
           Optional<LogWriter> writer =
               reader.tryTakeOver(
                   identity.toBuilder().setNonce(random.nextLong()).build(),
                   failure -> {
-                    if (FULL_STORAGE.matcher(String.valueOf(failure.getMessage())).find()) {
+                    if (isFencing.get()
+                        && FULL_STORAGE.matcher(String.valueOf(failure.getMessage())).find()) {
                       deleteUnusedArtifacts(reader, machine);
                     }
                     backoff.awaitRetry(failure);
                   });
+          isFencing.set(false);
           if (writer.isPresent()) {
             return writer.get();
           }

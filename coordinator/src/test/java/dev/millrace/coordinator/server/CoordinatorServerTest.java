@@ -17,6 +17,7 @@ import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.protocol.config.HostPort;
 import dev.millrace.protocol.config.NodeConfig;
 import dev.millrace.protocol.log.LeaderInfo;
+import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.message.ArtifactChunk;
 import dev.millrace.protocol.message.ArtifactRequest;
 import dev.millrace.protocol.message.CoordinatorMessage;
@@ -31,14 +32,19 @@ import dev.millrace.protocol.security.ClusterKeys;
 import dev.millrace.protocol.transport.MessageConnection;
 import dev.millrace.protocol.transport.MessageServer;
 import dev.millrace.storage.Backfill;
+import dev.millrace.storage.Storage;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUnavailableException;
 import dev.millrace.storage.file.FileStorage;
 import dev.millrace.testsupport.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -52,6 +58,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -122,6 +129,55 @@ class CoordinatorServerTest {
 
     assertThat(awaitLeader(second, "second").getService().call(new Request.GetMetrics()).epoch())
         .isEqualTo(2);
+  }
+
+  @Test
+  void onlyACandidateDeletesArtifactsWhenItsLogWriteFindsNoSpace() throws Exception {
+    openLog().createIfAbsent(1);
+    Path artifact =
+        Files.createDirectories(directory.resolve("state/artifacts/0")).resolve("a".repeat(64));
+    var isFull = new AtomicBoolean(true);
+    Storage files = new FileStorage();
+    var storage =
+        (Storage)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Storage.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("publishInlineFile") && isFull.getAndSet(false)) {
+                    throw new StorageUnavailableException("No space left on device", null);
+                  }
+                  try {
+                    return method.invoke(files, arguments);
+                  } catch (InvocationTargetException e) {
+                    throw e.getCause();
+                  }
+                });
+    ServerConfig config =
+        ServerConfig.from(
+            NodeConfig.of(
+                Map.of(ConfigKeys.STATE_URI.name(), directory.resolve("state").toString())));
+    var standby =
+        new Standby(
+            config,
+            keys,
+            storage,
+            new LogDirectory(storage, config.stateDirectory().resolve("log")),
+            new Role(config),
+            () -> new StateMachine(config.core(), ThreadLocalRandom.current()));
+    Files.setLastModifiedTime(Files.createFile(artifact), FileTime.fromMillis(0));
+
+    Standby.Election election =
+        standby.awaitElection(LeaderInfo.getDefaultInstance(), true, new RetryBackoff());
+    assertThat(artifact).doesNotExist();
+
+    Files.setLastModifiedTime(Files.createFile(artifact), FileTime.fromMillis(0));
+    election.machine().becomeLeader(0);
+    election.writer().appendBatch(List.of(LogRecord.getDefaultInstance().toByteString()));
+    isFull.set(true);
+    election.writer().appendBatch(List.of());
+    assertThat(isFull).isFalse();
+    assertThat(artifact).exists();
   }
 
   @Test
