@@ -116,6 +116,9 @@ final class InputLister {
         checkNoDanglingLink(ancestor.get());
       }
     }
+    if (status.isEmpty()) {
+      SwapMarker.checkNoSwapAbove(storage, path);
+    }
     return status;
   }
 
@@ -356,8 +359,7 @@ final class InputLister {
       throws StorageException {
     addToScope(directory);
     List<LocatedStatus> listing = prefetchedListings.remove(directory);
-    List<LocatedStatus> entries =
-        (listing == null
+    List<LocatedStatus> allEntries = listing == null
                 ? storage.listLocated(
                     directory,
                     vanishedName -> {
@@ -368,8 +370,11 @@ final class InputLister {
                       }
                       return isRequired;
                     })
-                : listing)
-            .stream()
+                : listing;
+    for (LocatedStatus entry : allEntries) {
+      SwapMarker.checkEntry(storage, entry.status(), nameFilter);
+    }
+    List<LocatedStatus> entries = allEntries.stream()
                 .filter(entry -> nameFilter.test(entry.status().path().getName()))
                 .sorted(Comparator.comparing(entry -> entry.status().path().path()))
                 .toList();

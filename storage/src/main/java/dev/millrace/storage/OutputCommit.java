@@ -126,6 +126,9 @@ public record OutputCommit(
       if (umask != 0 && storage.exists(getBadRecords())) {
         OutputPermissions.applyUmask(
             storage, getBadRecords(), OutputListing.listOutput(storage, getBadRecords()), umask);
+        if (mayOverwrite && targets.output().isPartition()) {
+          OutputPermissions.shareWithParentGroup(storage, getBadRecords(), targets.output().getParent());
+        }
       }
       if (mayOverwrite) {
         sealSwapDirectory();

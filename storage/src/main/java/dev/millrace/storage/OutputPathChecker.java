@@ -57,7 +57,7 @@ public final class OutputPathChecker {
         return Optional.of("Output " + output + " is inside the staging directory " + path);
       }
     }
-    Optional<String> interruptedSwap = new SwapMarker(storage, output).findInterruptedSwap();
+    Optional<String> interruptedSwap = SwapMarker.findSwapAbove(storage, output);
     if (interruptedSwap.isPresent()) {
       return interruptedSwap;
     }

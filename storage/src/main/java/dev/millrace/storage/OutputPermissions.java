@@ -16,6 +16,7 @@ import java.util.function.BinaryOperator;
  * entries overlap.
  */
 public final class OutputPermissions {
+  private static final int STICKY_BIT = 01000;
   private static final int GROUP_BITS = 0070;
   private static final int OTHER_BITS = 0007;
 
@@ -142,6 +143,21 @@ public final class OutputPermissions {
     if (mode != entry.permissions().mode()) {
       storage.setMode(directory, mode);
       storage.syncDirectory(directory);
+    }
+  }
+
+  /**
+   * Lets a group that may read {@code directory}, and rename it, also move its files. The group
+   * could otherwise not replace the table that holds it.
+   */
+  static void shareWithParentGroup(Storage storage, StoragePath directory, StoragePath parent) throws StorageException {
+    FileStatus entry = storage.getStatus(directory);
+    Permissions shared = storage.getStatus(parent).permissions();
+    if ((entry.permissions().mode() & GROUP_BITS) == 0050
+        && (shared.mode() & (STICKY_BIT | GROUP_BITS)) == GROUP_BITS
+        && shared.group().equals(entry.permissions().group())
+        && readAcl(storage, entry).isEmpty()) {
+      storage.setMode(directory, entry.permissions().mode() | GROUP_BITS);
     }
   }
 

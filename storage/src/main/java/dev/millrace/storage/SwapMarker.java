@@ -1,5 +1,7 @@
 package dev.millrace.storage;
 
+import java.util.function.Predicate;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Optional;
@@ -11,17 +13,40 @@ import java.util.UUID;
  * existed.
  */
 public record SwapMarker(Storage storage, StoragePath output) {
-  private static final int MAX_BYTES = 255;
+  private static final int MAX_BYTES = 1024;
+  private static final String NAME_PREFIX = ".millrace-swap-";
+
+  /** Returns a message if {@code path}, or an ancestor, is absent because a run has moved it. */
+  static Optional<String> findSwapAbove(Storage storage, StoragePath path) throws StorageException {
+ StoragePath absent = null;
+ for (StoragePath next = path; !next.isRoot() && !storage.exists(next); next = next.getParent()) {
+ absent = next;
+ }
+ return absent == null ? Optional.empty() : new SwapMarker(storage, absent).findInterruptedSwap();
+ }
+
+  /** Throws if {@code entry} marks the interrupted swap of an output that {@code nameFilter} selects. */
+  static void checkEntry(Storage storage, FileStatus entry, Predicate<String> nameFilter) throws StorageException {
+ List<String> names = entry.path().getName().startsWith(NAME_PREFIX) ? readNames(storage, entry.path()) : List.of();
+ if (!names.isEmpty() && nameFilter.test(names.getLast())) {
+ checkNoSwapAbove(storage, entry.path().getParent().resolve(names.getLast()));
+ }
+ }
+
+  static void checkNoSwapAbove(Storage storage, StoragePath path) throws StorageException {
+ Optional<String> swap = findSwapAbove(storage, path);
+ if (swap.isPresent()) {
+ throw new StorageException(swap.get());
+ }
+ }
 
   /** Replaces the marker of an earlier run, unless that run has left the output in its swap. */
   public void createFile(StagingLayout layout) throws StorageException {
-    Optional<String> conflict = findInterruptedSwap();
-    if (conflict.isPresent()) {
-      throw new StorageException(conflict.get());
-    }
+    checkNoSwapAbove(storage, output);
     // A crash must not leave the temporary file of publishFile outside the staging directory.
     StoragePath staged = layout.getRoot().resolve("swap-marker");
-    storage.publishFile(staged, layout.getRoot().getName().getBytes(UTF_8));
+    storage.publishFile(staged, (layout.getRoot().getName() + "/" + output.getName()).getBytes(UTF_8));
+    storage.setMode(staged, 0644); // Whoever can list the parent sees both names anyway.
     storage.deleteRecursively(getPath());
     storage.publishIfAbsent(staged, getPath());
   }
@@ -34,7 +59,7 @@ public record SwapMarker(Storage storage, StoragePath output) {
   }
 
   /** Returns a message if the output is absent because a sequential run has moved it. */
-  Optional<String> findInterruptedSwap() throws StorageException {
+  private Optional<String> findInterruptedSwap() throws StorageException {
     if (!storage.exists(getPath()) || storage.exists(output)) {
       return Optional.empty();
     }
@@ -49,24 +74,25 @@ public record SwapMarker(Storage storage, StoragePath output) {
   }
 
   private Optional<StoragePath> findStagingRoot() throws StorageException {
-    if (storage
-        .findStatus(getPath())
-        .filter(file -> file.kind() == FileStatus.Kind.FILE && file.length() <= MAX_BYTES)
-        .isEmpty()) {
-      return Optional.empty();
+    return readNames(storage, getPath()).stream().findFirst().map(output.getParent()::resolve);
+  }
+
+  /** Returns the names of the staging directory and the output, or none without a valid marker. */
+  private static List<String> readNames(Storage storage, StoragePath marker) throws StorageException {
+    if (storage.findStatus(marker).filter(file -> file.kind() == FileStatus.Kind.FILE && file.length() <= MAX_BYTES).isEmpty()) {
+      return List.of();
     }
     try {
-      return Optional.of(new String(storage.readFile(getPath()), UTF_8))
-          .filter(StagingLayout::isRootName)
-          .map(output.getParent()::resolve);
+      List<String> names = List.of(new String(storage.readFile(marker), UTF_8).split("/", -1));
+      return names.size() == 2 && StagingLayout.isRootName(names.getFirst()) ? names : List.of();
     } catch (PathNotFoundException _) {
-      return Optional.empty();
+      return List.of();
     }
   }
 
   private StoragePath getPath() {
     return output
         .getParent()
-        .resolve(".millrace-swap-" + UUID.nameUUIDFromBytes(output.getName().getBytes(UTF_8)));
+        .resolve(NAME_PREFIX + UUID.nameUUIDFromBytes(output.getName().getBytes(UTF_8)));
   }
 }

@@ -256,12 +256,10 @@ public final class FileStorage implements Storage {
     }
   }
 
-  /** The deletion gives an owner the permissions that it lacks. */
   @Override
   public boolean canDeleteEntries(StoragePath directory) throws StorageException {
     try {
-      return LinuxAttributes.isAccessible(toLocalPath(directory))
-          || LinuxAttributes.isOwnedByCaller(toLocalPath(directory));
+      return LinuxAttributes.canDeleteEntries(toLocalPath(directory));
     } catch (IOException e) {
       throw translateException(directory, e);
     }

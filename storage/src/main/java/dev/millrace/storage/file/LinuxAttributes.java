@@ -1,5 +1,6 @@
 package dev.millrace.storage.file;
 
+import java.nio.file.DirectoryStream;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -30,6 +31,7 @@ final class LinuxAttributes {
   private static final int STATX_BYTES = 256;
   private static final int STATX_ATTRIBUTES_OFFSET = 8;
   private static final int STATX_ATTR_MOUNT_ROOT = 0x2000;
+  private static final int S_ISVTX = 01000;
   private static final int RWX_OK = 7;
   private static final int ENOENT = 2;
   private static final int ENODATA = 61;
@@ -126,10 +128,31 @@ final class LinuxAttributes {
     }
   }
 
-  static boolean isOwnedByCaller(Path path) throws IOException {
-    // With an invalid ID, setfsuid(2) only returns the current one.
+  /** The deletion gives an owner the permissions that it lacks. */
+  static boolean canDeleteEntries(Path directory) throws IOException {
+    if (isOwnedByCaller(directory)) {
+      return true;
+    }
+    boolean isSticky = ((int) Files.getAttribute(directory, "unix:mode") & S_ISVTX) != 0;
+    if (IS_LINUX && isSticky && getFileSystemUserId() != 0) {
+      try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
+        for (Path entry : entries) {
+          if (!isOwnedByCaller(entry)) {
+            return false;
+          }
+        }
+      }
+    }
+    return isAccessible(directory);
+  }
+
+  private static int getFileSystemUserId() {
+    return Libc.callFunction("setfsuid", -1); // With an invalid ID, it only returns the current one.
+  }
+
+  private static boolean isOwnedByCaller(Path path) throws IOException {
     return IS_LINUX
-        && Files.getAttribute(path, "unix:uid").equals(Libc.callFunction("setfsuid", -1));
+        && Files.getAttribute(path, "unix:uid").equals(getFileSystemUserId());
   }
 
   private static int callAclFunction(

@@ -37,7 +37,11 @@ final class HdfsReplacement {
       BlockStoragePolicySpi policy = fileSystem.getStoragePolicy(source);
       // LAZY_PERSIST can be given to a file only at its creation.
       if (actual.isDirectory() || !policy.isCopyOnCreateFile()) {
-        fileSystem.setStoragePolicy(target, policy.getName());
+        try {
+          fileSystem.setStoragePolicy(target, policy.getName());
+        } catch (AccessControlException _) {
+          // dfs.storage.policy.permissions.superuser-only is true.
+        }
       }
     }
     try {
