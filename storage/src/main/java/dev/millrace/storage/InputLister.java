@@ -359,25 +359,27 @@ final class InputLister {
       throws StorageException {
     addToScope(directory);
     List<LocatedStatus> listing = prefetchedListings.remove(directory);
-    List<LocatedStatus> allEntries = listing == null
-                ? storage.listLocated(
-                    directory,
-                    vanishedName -> {
-                      boolean isRequired =
-                          nameFilter.test(vanishedName) && !isTemporaryName(vanishedName);
-                      if (isRequired) {
-                        directories.addVanishedPath(directory.resolve(vanishedName));
-                      }
-                      return isRequired;
-                    })
-                : listing;
+    List<LocatedStatus> allEntries =
+        listing == null
+            ? storage.listLocated(
+                directory,
+                vanishedName -> {
+                  boolean isRequired =
+                      nameFilter.test(vanishedName) && !isTemporaryName(vanishedName);
+                  if (isRequired) {
+                    directories.addVanishedPath(directory.resolve(vanishedName));
+                  }
+                  return isRequired;
+                })
+            : listing;
     for (LocatedStatus entry : allEntries) {
       SwapMarker.checkEntry(storage, entry.status(), nameFilter);
     }
-    List<LocatedStatus> entries = allEntries.stream()
-                .filter(entry -> nameFilter.test(entry.status().path().getName()))
-                .sorted(Comparator.comparing(entry -> entry.status().path().path()))
-                .toList();
+    List<LocatedStatus> entries =
+        allEntries.stream()
+            .filter(entry -> nameFilter.test(entry.status().path().getName()))
+            .sorted(Comparator.comparing(entry -> entry.status().path().path()))
+            .toList();
     for (LocatedStatus entry : entries) {
       tables.checkEntry(entry.status());
       if (!entry.status().isHidden()) {

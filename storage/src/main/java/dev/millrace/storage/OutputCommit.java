@@ -127,7 +127,8 @@ public record OutputCommit(
         OutputPermissions.applyUmask(
             storage, getBadRecords(), OutputListing.listOutput(storage, getBadRecords()), umask);
         if (mayOverwrite && targets.output().isPartition()) {
-          OutputPermissions.shareWithParentGroup(storage, getBadRecords(), targets.output().getParent());
+          OutputPermissions.shareWithParentGroup(
+              storage, getBadRecords(), targets.output().getParent());
         }
       }
       if (mayOverwrite) {

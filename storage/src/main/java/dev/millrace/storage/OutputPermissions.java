@@ -150,7 +150,8 @@ public final class OutputPermissions {
    * Lets a group that may read {@code directory}, and rename it, also move its files. The group
    * could otherwise not replace the table that holds it.
    */
-  static void shareWithParentGroup(Storage storage, StoragePath directory, StoragePath parent) throws StorageException {
+  static void shareWithParentGroup(Storage storage, StoragePath directory, StoragePath parent)
+      throws StorageException {
     FileStatus entry = storage.getStatus(directory);
     Permissions shared = storage.getStatus(parent).permissions();
     if ((entry.permissions().mode() & GROUP_BITS) == 0050

@@ -1,11 +1,11 @@
 package dev.millrace.storage;
 
-import java.util.function.Predicate;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /**
  * A file beside an output that names the staging directory of the sequential run that is replacing
@@ -18,34 +18,46 @@ public record SwapMarker(Storage storage, StoragePath output) {
 
   /** Returns a message if {@code path}, or an ancestor, is absent because a run has moved it. */
   static Optional<String> findSwapAbove(Storage storage, StoragePath path) throws StorageException {
- StoragePath absent = null;
- for (StoragePath next = path; !next.isRoot() && !storage.exists(next); next = next.getParent()) {
- absent = next;
- }
- return absent == null ? Optional.empty() : new SwapMarker(storage, absent).findInterruptedSwap();
- }
+    StoragePath absent = null;
+    for (StoragePath next = path;
+        !next.isRoot() && !storage.exists(next);
+        next = next.getParent()) {
+      absent = next;
+    }
+    return absent == null
+        ? Optional.empty()
+        : new SwapMarker(storage, absent).findInterruptedSwap();
+  }
 
-  /** Throws if {@code entry} marks the interrupted swap of an output that {@code nameFilter} selects. */
-  static void checkEntry(Storage storage, FileStatus entry, Predicate<String> nameFilter) throws StorageException {
- List<String> names = entry.path().getName().startsWith(NAME_PREFIX) ? readNames(storage, entry.path()) : List.of();
- if (!names.isEmpty() && nameFilter.test(names.getLast())) {
- checkNoSwapAbove(storage, entry.path().getParent().resolve(names.getLast()));
- }
- }
+  /**
+   * Throws if {@code entry} marks the interrupted swap of an output that {@code nameFilter}
+   * selects.
+   */
+  static void checkEntry(Storage storage, FileStatus entry, Predicate<String> nameFilter)
+      throws StorageException {
+    List<String> names =
+        entry.path().getName().startsWith(NAME_PREFIX)
+            ? readNames(storage, entry.path())
+            : List.of();
+    if (!names.isEmpty() && nameFilter.test(names.getLast())) {
+      checkNoSwapAbove(storage, entry.path().getParent().resolve(names.getLast()));
+    }
+  }
 
   static void checkNoSwapAbove(Storage storage, StoragePath path) throws StorageException {
- Optional<String> swap = findSwapAbove(storage, path);
- if (swap.isPresent()) {
- throw new StorageException(swap.get());
- }
- }
+    Optional<String> swap = findSwapAbove(storage, path);
+    if (swap.isPresent()) {
+      throw new StorageException(swap.get());
+    }
+  }
 
   /** Replaces the marker of an earlier run, unless that run has left the output in its swap. */
   public void createFile(StagingLayout layout) throws StorageException {
     checkNoSwapAbove(storage, output);
     // A crash must not leave the temporary file of publishFile outside the staging directory.
     StoragePath staged = layout.getRoot().resolve("swap-marker");
-    storage.publishFile(staged, (layout.getRoot().getName() + "/" + output.getName()).getBytes(UTF_8));
+    storage.publishFile(
+        staged, (layout.getRoot().getName() + "/" + output.getName()).getBytes(UTF_8));
     storage.setMode(staged, 0644); // Whoever can list the parent sees both names anyway.
     storage.deleteRecursively(getPath());
     storage.publishIfAbsent(staged, getPath());
@@ -78,8 +90,12 @@ public record SwapMarker(Storage storage, StoragePath output) {
   }
 
   /** Returns the names of the staging directory and the output, or none without a valid marker. */
-  private static List<String> readNames(Storage storage, StoragePath marker) throws StorageException {
-    if (storage.findStatus(marker).filter(file -> file.kind() == FileStatus.Kind.FILE && file.length() <= MAX_BYTES).isEmpty()) {
+  private static List<String> readNames(Storage storage, StoragePath marker)
+      throws StorageException {
+    if (storage
+        .findStatus(marker)
+        .filter(file -> file.kind() == FileStatus.Kind.FILE && file.length() <= MAX_BYTES)
+        .isEmpty()) {
       return List.of();
     }
     try {

@@ -1,14 +1,14 @@
 package dev.millrace.storage;
 
-import dev.millrace.storage.identity.FileImpersonation;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.millrace.storage.OutputCommit.Outcome;
 import dev.millrace.storage.OutputCommit.Overwrite;
 import dev.millrace.storage.file.FileStorage;
+import dev.millrace.storage.identity.FileImpersonation;
 import dev.millrace.storage.identity.Impersonation;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -236,20 +236,27 @@ class OutputCommitTest {
   void aDeadSwapRefusesEveryJobThatWouldMissTheOutput() throws IOException {
     createFiles("tables/bills", "day=1/part-00000");
     var layout = new StagingLayout(getPath("tables/bills/day=2"), UUID.randomUUID());
-    createFiles("tables/bills/" + layout.getRoot().getName(), "output/part-00000", "sealed/old/part-00000");
+    createFiles(
+        "tables/bills/" + layout.getRoot().getName(), "output/part-00000", "sealed/old/part-00000");
     new SwapMarker(storage, layout.outputDirectory()).createFile(layout);
     createFiles("tables/other", "day=2/part-00000");
 
     for (String glob : List.of("tables/bills/day=*", "tables/*/day=2/part-*")) {
-      assertThatThrownBy(() -> InputManifest.pinInputs(storage, List.of(getPath(glob)))).hasMessageContaining("sealed/old");
+      assertThatThrownBy(() -> InputManifest.pinInputs(storage, List.of(getPath(glob))))
+          .hasMessageContaining("sealed/old");
     }
-    assertThat(OutputPathChecker.findNestingConflict(storage, getPath("tables/bills/day=2/hour=1"))).get().asString().contains("sealed/old");
-    assertThat(InputManifest.pinInputs(storage, List.of(getPath("tables/bills/day=1*"))).files()).hasSize(1);
+    assertThat(OutputPathChecker.findNestingConflict(storage, getPath("tables/bills/day=2/hour=1")))
+        .get()
+        .asString()
+        .contains("sealed/old");
+    assertThat(InputManifest.pinInputs(storage, List.of(getPath("tables/bills/day=1*"))).files())
+        .hasSize(1);
   }
 
   @ParameterizedTest
   @CsvSource({"0775, 0022, 0775", "0775, 0077, 0700", "0755, 0022, 0755"})
-  void aGroupThatSharesATableCanMoveABackfillsSkippedRecords(int tableMode, int umask, int expectedMode) throws IOException {
+  void aGroupThatSharesATableCanMoveABackfillsSkippedRecords(
+      int tableMode, int umask, int expectedMode) throws IOException {
     createFiles("table", "day=1/part-00000");
     storage.setMode(getPath("table"), tableMode);
     storage.setMode(getPath("table/day=1"), tableMode);
@@ -257,11 +264,14 @@ class OutputCommitTest {
     stageFiles("part-00000");
     createFiles("work/bad-records", "skipped-00000");
     storage.setMode(getPath("work/bad-records"), 0755);
-    var targets = new OutputCommit.Targets(getPath("table/day=1"), getPath("table/skipped"), getPath("displaced"), Overwrite.ALL);
+    var targets =
+        new OutputCommit.Targets(
+            getPath("table/day=1"), getPath("table/skipped"), getPath("displaced"), Overwrite.ALL);
 
     new OutputCommit(storage, targets, getPath("work"), "").publishOutput(_ -> true, umask);
 
-    assertThat(storage.getStatus(targets.badRecords()).permissions().mode()).isEqualTo(expectedMode);
+    assertThat(storage.getStatus(targets.badRecords()).permissions().mode())
+        .isEqualTo(expectedMode);
   }
 
   @Test
@@ -276,7 +286,8 @@ class OutputCommitTest {
 
     storage.setMode(getPath("output"), 01777);
 
-    assertThatThrownBy(() -> ReplacedOutput.listReplaceable(other, getPath("output"))).hasMessageContaining("no permission to delete");
+    assertThatThrownBy(() -> ReplacedOutput.listReplaceable(other, getPath("output")))
+        .hasMessageContaining("no permission to delete");
   }
 
   private Outcome publishOutput(Storage client, Overwrite overwrite) throws StorageException {

@@ -19,7 +19,11 @@ import org.junit.jupiter.api.io.TempDir;
 class RestrictedStoragePolicyTest {
   @Test
   void leavesOutAPolicyThatOnlyASuperuserMaySet(@TempDir Path directory) throws Exception {
-    try (var hdfs = new HdfsProcesses(directory, List.of(), Map.of("dfs.storage.policy.permissions.superuser-only", "true"));
+    try (var hdfs =
+            new HdfsProcesses(
+                directory,
+                List.of(),
+                Map.of("dfs.storage.policy.permissions.superuser-only", "true"));
         var storage = new RoutingStorage(Map.of())) {
       hdfs.startDaemons("namenode", "datanode0", "datanode1");
       HdfsProcesses.awaitWritable(storage, hdfs.getRoot());
@@ -39,7 +43,8 @@ class RestrictedStoragePolicyTest {
             return null;
           };
 
-      assertThatCode(() -> UserGroupInformation.createRemoteUser("ana").doAs(copy)).doesNotThrowAnyException();
+      assertThatCode(() -> UserGroupInformation.createRemoteUser("ana").doAs(copy))
+          .doesNotThrowAnyException();
     }
   }
 }

@@ -14,14 +14,15 @@ import dev.millrace.coordinator.http.api.Json;
 import dev.millrace.protocol.config.ByteSizes;
 import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** A routed request, with decoders that refuse malformed and oversized input. */
 record ApiRequest(
     HttpExchange exchange, Caller caller, String pathVariable, RequestMemory.Reservation memory) {
-  /** Must precede the computation of a reply whose size grows with a job's. */
-  void reserveLargeReply() {
-    memory.reserveLargeReply(caller.user());
+  /** Returns a JSON reply whose size grows with a job's. */
+  Reply computeLargeReply(Supplier<Object> value) {
+    return memory.computeLargeReply(caller.user(), value);
   }
 
   /** Returns the non-negative integer query parameter {@code name}, or 0 if it is absent. */

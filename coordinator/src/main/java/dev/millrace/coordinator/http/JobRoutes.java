@@ -87,23 +87,23 @@ final class JobRoutes {
   }
 
   private Reply readLogs(ApiRequest request) {
-    request.reserveLargeReply();
-    return Reply.ofJson(service.readLogs(request.caller(), request.pathVariable()));
+    return request.computeLargeReply(
+        () -> service.readLogs(request.caller(), request.pathVariable()));
   }
 
   private Reply listAttempts(ApiRequest request) {
-    request.reserveLargeReply();
     JobSummary job = service.call(new Request.GetJob(request.pathVariable())).summary();
-    return Reply.ofJson(
-        new JobRedactor(request.caller())
-            .redactAttempts(job, service.call(new Request.GetTimeline(job.id()))));
+    return request.computeLargeReply(
+        () ->
+            new JobRedactor(request.caller())
+                .redactAttempts(job, service.call(new Request.GetTimeline(job.id()))));
   }
 
   private Reply getReport(ApiRequest request) {
-    request.reserveLargeReply();
-    return Reply.ofJson(
-        new JobRedactor(request.caller())
-            .redactReport(service.call(new Request.GetReport(request.pathVariable()))));
+    return request.computeLargeReply(
+        () ->
+            new JobRedactor(request.caller())
+                .redactReport(service.call(new Request.GetReport(request.pathVariable()))));
   }
 
   private Reply cancelJob(ApiRequest request) {

@@ -3,6 +3,7 @@ package dev.millrace.coordinator.http;
 import dev.millrace.coordinator.http.api.ApiLimits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The part of the heap that HTTP requests may hold. */
 final class RequestMemory {
@@ -16,8 +17,12 @@ final class RequestMemory {
 
   private final HeapBudget bodies;
   private final HeapBudget largeReplies;
+  private final HeapBudget sentReplies;
+  private final long maxSentBytes;
 
   RequestMemory(long heapBytes) {
+    maxSentBytes = heapBytes / 4;
+    sentReplies = new HeapBudget("large replies", maxSentBytes);
     bodies =
         new HeapBudget(
             "request bodies",
@@ -35,8 +40,22 @@ final class RequestMemory {
       releases.add(bodies.reserveAmount(user, lengthBytes));
     }
 
-    void reserveLargeReply(String user) {
-      releases.add(largeReplies.reserveAmount(user, 1));
+    /**
+     * Few replies are computed at a time, because their size is not known yet. While one is sent,
+     * it holds only its length, so clients that stop reading delay no small reply.
+     */
+    Reply computeLargeReply(String user, Supplier<Object> value) {
+      Runnable release = largeReplies.reserveAmount(user, 1);
+      try {
+        Reply reply = Reply.ofJson(value.get());
+        if (reply.lengthBytes() > UNRESERVED_BODY_BYTES) {
+          releases.add(
+              sentReplies.reserveAmount(user, Math.min(reply.lengthBytes(), maxSentBytes / 2)));
+        }
+        return reply;
+      } finally {
+        release.run();
+      }
     }
 
     @Override

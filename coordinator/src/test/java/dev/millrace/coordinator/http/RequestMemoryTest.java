@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -68,13 +69,15 @@ class RequestMemoryTest {
 
   @Test
   void boundsTheLargeRepliesOfEachUser() {
-    var memory = new RequestMemory(1L << 30);
+    var memory = new RequestMemory(1L << 20);
+    Supplier<Object> large = () -> "x".repeat(200_000);
     try (var reservation = memory.new Reservation()) {
-      reservation.reserveLargeReply("ana");
-      assertThatThrownBy(() -> reservation.reserveLargeReply("ana"))
-          .hasMessageContaining("too many reports");
-      reservation.reserveLargeReply("bob");
+      reservation.computeLargeReply("ana", large);
+      assertThatThrownBy(() -> reservation.computeLargeReply("ana", large))
+          .hasMessageContaining("too many large replies");
+      reservation.computeLargeReply("bob", large);
+      assertThat(reservation.computeLargeReply("ana", () -> "small").status()).isEqualTo(200);
     }
-    memory.new Reservation().reserveLargeReply("ana");
+    memory.new Reservation().computeLargeReply("ana", large);
   }
 }

@@ -1,6 +1,5 @@
 package dev.millrace.storage.file;
 
-import java.nio.file.DirectoryStream;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -10,6 +9,7 @@ import dev.millrace.storage.StorageException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -147,12 +147,12 @@ final class LinuxAttributes {
   }
 
   private static int getFileSystemUserId() {
-    return Libc.callFunction("setfsuid", -1); // With an invalid ID, it only returns the current one.
+    return Libc.callFunction(
+        "setfsuid", -1); // With an invalid ID, it only returns the current one.
   }
 
   private static boolean isOwnedByCaller(Path path) throws IOException {
-    return IS_LINUX
-        && Files.getAttribute(path, "unix:uid").equals(getFileSystemUserId());
+    return IS_LINUX && Files.getAttribute(path, "unix:uid").equals(getFileSystemUserId());
   }
 
   private static int callAclFunction(
