@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.Charset;
@@ -217,7 +216,6 @@ class TextFormatsTest extends LocalRunFixture {
   }
 
   @Test
-  @ExpectedFailure(bug = "json-sparse-member-reads-other-member", message = "similar name")
   void similarJsonNamesInTheCellsOfDifferentSplitsAreRefused() throws IOException {
     writeInput("a.tsv", "n\tuser\n1\t{\"_id\":1}\n2\t{\"_id\":1,\"id\":2}\n");
     Path job =

@@ -62,6 +62,28 @@ class InputTallyTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"_id", "ID"})
+  void inexactMemberFailsTheJobOnlyIfAnotherMapFoundItShadowed(String member) {
+    var job = new ModelJob("job", 2, 1);
+    job.outcomeEditor =
+        (_, ended) -> {
+          if (ended.getAttempt().getKind() == TaskKind.MAP
+              && ended.getAttempt().getTaskIndex() == 0) {
+            ended.getResultBuilder().getMapBuilder().addShadowedMembers("_id");
+          } else if (ended.getAttempt().getKind() == TaskKind.MAP) {
+            ended.getResultBuilder().getMapBuilder().addInexactMembers(member);
+          }
+        };
+    cluster.submitJob(job);
+    String failure = cluster.awaitEnd(job).summary().failure();
+    if (member.equals("_id")) {
+      assertThat(failure).contains("similar name _id");
+    } else {
+      assertThat(failure).isNull();
+    }
+  }
+
   private JobStatus runAcrossRestart(int reducerCount, boolean firstMapFindsColumn) {
     var job = new ModelJob("job", MAP_COUNT, reducerCount);
     job.outcomeEditor =

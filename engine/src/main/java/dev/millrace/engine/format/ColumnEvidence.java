@@ -1,5 +1,6 @@
 package dev.millrace.engine.format;
 
+import dev.millrace.engine.format.text.JsonColumn;
 import dev.millrace.engine.program.InputOption;
 import dev.millrace.engine.program.InputTally;
 import dev.millrace.engine.program.JobSettings;
@@ -54,6 +55,11 @@ final class ColumnEvidence {
       }
       if (column.hasObservedNumberText(BatchColumn.NumberText.TRAILING_ZERO)) {
         tally.addTrailingZeroColumn(prefix + field.name() + nameSuffix);
+      }
+      if (column instanceof JsonColumn json) {
+        String suffix = " (read as " + prefix + field.name() + nameSuffix + ")";
+        json.getInexactNames().forEach(name -> tally.addInexactMember(name + suffix));
+        json.getShadowedNames().forEach(name -> tally.addShadowedMember(name + suffix));
       }
       addDescendants(prefix + field.name() + ".", field, column);
     }

@@ -29,6 +29,8 @@ public final class InputTally {
   private final Map<String, Boolean> columnPresence = new TreeMap<>();
   private final Set<String> normalizedNumberColumns = new TreeSet<>();
   private final Set<String> trailingZeroColumns = new TreeSet<>();
+  private final Set<String> inexactMembers = new TreeSet<>();
+  private final Set<String> shadowedMembers = new TreeSet<>();
 
   public void addSkippedLine(SkipReason reason) {
     skippedLineCounts.merge(reason, 1L, Long::sum);
@@ -57,7 +59,27 @@ public final class InputTally {
     return List.copyOf(trailingZeroColumns);
   }
 
+  /** Records that a JSON member supplied a column whose name is only similar. */
+  public void addInexactMember(String description) {
+    inexactMembers.add(description);
+  }
+
+  /** Records that such a member was ignored, because its object also had the exact name. */
+  public void addShadowedMember(String description) {
+    shadowedMembers.add(description);
+  }
+
+  public List<String> listInexactMembers() {
+    return List.copyOf(inexactMembers);
+  }
+
+  public List<String> listShadowedMembers() {
+    return List.copyOf(shadowedMembers);
+  }
+
   public void addTally(InputTally other) {
+    inexactMembers.addAll(other.inexactMembers);
+    shadowedMembers.addAll(other.shadowedMembers);
     normalizedNumberColumns.addAll(other.normalizedNumberColumns);
     trailingZeroColumns.addAll(other.trailingZeroColumns);
     other.skippedLineCounts.forEach(
@@ -78,8 +100,8 @@ public final class InputTally {
   }
 
   /**
-   * Fails the job if this tally of its whole input lacks a column, or may spell one number in two
-   * ways, as the coordinator does.
+   * Fails the job if this tally of its whole input lacks a column, has an ambiguous JSON member, or
+   * may spell one number in two ways, as the coordinator does.
    */
   public void checkColumnsFound() {
     List<String> absentNames =
@@ -94,6 +116,15 @@ public final class InputTally {
               + String.join(", ", absentNames)
               + ". Correct the name, or declare it with @Column(mayBeAbsent = true) in Java or"
               + " MAY_BE_ABSENT in Python");
+    }
+    for (String member : shadowedMembers) {
+      if (inexactMembers.contains(member)) {
+        throw new TaskFailure(
+            TaskFailure.Kind.INVALID_JOB,
+            "The JSON in cells has objects with both a column's name and the similar name "
+                + member
+                + ", and others with only the latter; add it to the columns that the job reads");
+      }
     }
     for (String name : trailingZeroColumns) {
       if (normalizedNumberColumns.contains(name)) {

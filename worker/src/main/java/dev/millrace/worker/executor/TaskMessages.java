@@ -148,6 +148,8 @@ final class TaskMessages {
             .setSkippedDigest(map.skippedDigest())
             .putAllSkippedLines(map.inputTally().getSkippedLines())
             .addAllNormalizedNumberColumns(map.inputTally().listNormalizedNumberColumns())
+            .addAllInexactMembers(map.inputTally().listInexactMembers())
+            .addAllShadowedMembers(map.inputTally().listShadowedMembers())
             .addAllTrailingZeroColumns(map.inputTally().listTrailingZeroColumns())
             .putAllColumnPresence(map.inputTally().getColumnPresence());
     if (map.badRecords() != null) {

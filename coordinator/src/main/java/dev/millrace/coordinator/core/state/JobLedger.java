@@ -174,6 +174,12 @@ public final class JobLedger {
           + ". Correct the name, or declare it with @Column(mayBeAbsent = true) in Java or"
           + " MAY_BE_ABSENT in Python";
     }
+    Optional<String> ambiguousMember = totals.findAmbiguousMember();
+    if (ambiguousMember.isPresent()) {
+      return "The JSON in cells has objects with both a column's name and the similar name "
+          + ambiguousMember.get()
+          + ", and others with only the latter; add it to the columns that the job reads";
+    }
     Optional<String> ambiguousColumn = totals.findColumnWithTwoSpellings();
     if (ambiguousColumn.isPresent()) {
       return "The column "

@@ -43,6 +43,8 @@ final class WinnerTotals {
 
   private final Map<String, Sum> normalizedNumberColumns = new TreeMap<>();
   private final Map<String, Sum> trailingZeroColumns = new TreeMap<>();
+  private final Map<String, Sum> inexactMembers = new TreeMap<>();
+  private final Map<String, Sum> shadowedMembers = new TreeMap<>();
 
   private long mapFingerprint;
 
@@ -117,6 +119,11 @@ final class WinnerTotals {
         .findFirst();
   }
 
+  /** Returns a JSON member that was read as a column, although other objects have both names. */
+  Optional<String> findAmbiguousMember() {
+    return shadowedMembers.keySet().stream().filter(inexactMembers::containsKey).findFirst();
+  }
+
   JobTotals.Builder toBuilder() {
     JobTotals.Builder copy = totals.build().toBuilder();
     counters.forEach((name, sum) -> copy.putCounters(name, sum.toSaturatedLong()));
@@ -144,6 +151,8 @@ final class WinnerTotals {
           .forEach(name -> accumulateSum(normalizedNumberColumns, name, 1, sign));
       map.getTrailingZeroColumnsList()
           .forEach(name -> accumulateSum(trailingZeroColumns, name, 1, sign));
+      map.getInexactMembersList().forEach(name -> accumulateSum(inexactMembers, name, 1, sign));
+      map.getShadowedMembersList().forEach(name -> accumulateSum(shadowedMembers, name, 1, sign));
       map.getColumnPresenceMap()
           .forEach(
               (name, isPresent) -> accumulateSum(columnPresence, name, isPresent ? 1 : 0, sign));

@@ -70,9 +70,12 @@ final class FileState {
         && (layout.syntax() == Syntax.LINES || delimiter != layout.delimiter())) {
       throw failTask(
           ("the job parses it as CSV with the delimiter '%c', which its first rows do not show."
-                  + " Pass --input-format csv --delimiter '%<c', or --input-format text if there are no"
-                  + " line breaks inside quoted fields")
-              .formatted(delimiter));
+                      + " Pass --input-format csv --delimiter '%<c', or --input-format text if there are no"
+                      + " line breaks inside quoted fields")
+                  .formatted(delimiter)
+              + (layout.isCsv()
+                  ? ". The first rows suggest --delimiter '" + layout.delimiter() + "'"
+                  : ""));
     }
     throwIfFailed();
   }

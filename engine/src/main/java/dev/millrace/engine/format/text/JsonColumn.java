@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,9 @@ public final class JsonColumn extends TextColumn {
   private final boolean isTextField;
   private final boolean isOptional;
   private final Field.Kind kind;
+  private final Set<String> inexactNames = new TreeSet<>();
+  private final Set<String> shadowedNames = new TreeSet<>();
+  private String lastMemberName;
   private byte[] bytes = {};
   private long range = ByteRange.ABSENT;
   private long @Nullable [] elementRanges;
@@ -66,6 +71,7 @@ public final class JsonColumn extends TextColumn {
     this.fallback = fallback;
     isOptional = field.isOptional();
     kind = field.kind();
+    lastMemberName = field.name();
     isTextField = field.kind() == Field.Kind.TEXT;
   }
 
@@ -97,6 +103,28 @@ public final class JsonColumn extends TextColumn {
                       + " rename the directory or the member")
                   .formatted(getName())));
     }
+  }
+
+  /** Records the name of the member that supplied the current value. */
+  void observeMemberName(Text name) {
+    if (!name.contentEquals(lastMemberName) && !name.contentEquals(getName())) {
+      lastMemberName = name.toString();
+      inexactNames.add(lastMemberName);
+    }
+  }
+
+  void addShadowedName(String name) {
+    shadowedNames.add(name);
+  }
+
+  /** Returns the similar names that supplied this column in the JSON of cells or directories. */
+  public Set<String> getInexactNames() {
+    return Set.copyOf(inexactNames);
+  }
+
+  /** Returns the similar names that were ignored there beside this column's exact name. */
+  public Set<String> getShadowedNames() {
+    return Set.copyOf(shadowedNames);
   }
 
   void setAbsent() {

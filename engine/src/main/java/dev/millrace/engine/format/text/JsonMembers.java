@@ -1,12 +1,10 @@
 package dev.millrace.engine.format.text;
 
-import dev.millrace.api.Text;
 import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.JsonObject;
 import dev.millrace.engine.input.StorageFailures;
-import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.table.ColumnNames;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -33,9 +31,8 @@ final class JsonMembers {
 
   private long objectCount;
 
-  // For each column in cells, the members that match it inexactly, and those beside the exact name.
-  private final long[] inexactCounts;
-  private final long[] shadowedCounts;
+  /** For each column, the index of its member in the last object that had one. */
+  private final int[] valueIndexes;
 
   private final Map<String, int[]> indexesByName = new HashMap<>();
 
@@ -56,8 +53,7 @@ final class JsonMembers {
     names = columns.stream().map(JsonColumn::getName).toList();
     normalizedNames = names.stream().map(ColumnNames::normalizeName).toList();
     assignmentNumbers = new long[columns.size()];
-    inexactCounts = new long[columns.size()];
-    shadowedCounts = new long[columns.size()];
+    valueIndexes = new int[columns.size()];
   }
 
   void assignMembers(byte[] bytes, JsonObject object, boolean isValidUtf8) {
@@ -68,11 +64,7 @@ final class JsonMembers {
             assignmentNumbers[index] == objectCount
                 ? findExactMember(bytes, object, index)
                 : memberIndex;
-        if (jsonFile == null) {
-          Text name = TextAccess.wrapJsonValue(bytes, object.getNameRange(memberIndex));
-          inexactCounts[index] += name.contentEquals(names.get(index)) ? 0 : 1;
-          shadowedCounts[index] += assignmentNumbers[index] == objectCount ? 1 : 0;
-        }
+        valueIndexes[index] = valueIndex;
         assignmentNumbers[index] = objectCount;
         columns[index].setValue(bytes, object.getValueRange(valueIndex), isValidUtf8);
       }
@@ -80,12 +72,9 @@ final class JsonMembers {
     for (int index = 0; index < columns.length; index++) {
       if (assignmentNumbers[index] != objectCount) {
         columns[index].setAbsent();
-      } else if (shadowedCounts[index] > 0 && inexactCounts[index] > shadowedCounts[index]) {
-        throw new TaskFailure(
-            TaskFailure.Kind.INVALID_JOB,
-            ("The JSON in a column has objects with both %s and a similar name, and others with only the similar one;"
-                    + " add that exact name to the columns that the job reads")
-                .formatted(names.get(index)));
+      } else if (jsonFile == null) {
+        columns[index].observeMemberName(
+            TextAccess.wrapJsonValue(bytes, object.getNameRange(valueIndexes[index])));
       }
     }
   }
@@ -102,9 +91,12 @@ final class JsonMembers {
       throw column.createValueError("more than one JSON member matches it");
     }
     for (String name : memberNames) {
-      if (jsonFile != null
-          && !name.equals(column.getName())
+      if (!name.equals(column.getName())
           && Arrays.stream(findColumnIndexes(name)).anyMatch(match -> match == columnIndex)) {
+        if (jsonFile == null) {
+          column.addShadowedName(name);
+          continue;
+        }
         throw StorageFailures.toTaskFailure(
             new InvalidInputException(
                 jsonFile,

@@ -2,6 +2,7 @@ package dev.millrace.engine.format.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.millrace.api.Text;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.engine.program.InputOption;
 import dev.millrace.engine.program.Syntax;
@@ -41,8 +42,14 @@ final class LayoutDetector {
   private static final Pattern COLUMN_NAME =
       Pattern.compile("(?s)|[^-+.\\d].*|.*[\\p{L}_&&[^TZEe]].*");
 
+  /** Starts the header of a pivot table. Other numbers start records, as IDs or timestamps. */
+  private static final Pattern YEAR_OR_MONTH = Pattern.compile("(19|20)\\d\\d(-\\d\\d)?");
+
   private static final Pattern JSON_START = Pattern.compile("\\s*(\\{|\\[\\s*(\\{|$))");
   private static final Pattern DELIMITING_COMMA = Pattern.compile("(?<!\\d),(?! )|,(?![\\d ])");
+
+  /** A comma that may follow a composite key, as in "c1|US,50". */
+  private static final Pattern COMMA_OUTSIDE_PROSE = Pattern.compile(",(?! \\p{L})");
 
   private final String path;
   private final FirstRows sample;
@@ -124,9 +131,10 @@ final class LayoutDetector {
       }
       if (rows.isEmpty()
           || countSplitRows(candidate) * rows.size() > countSplitRows(rows) * candidate.size()
-          || (delimiter == ';'
-              && rows.getFirst().delimiter == ','
-              && hasCommasOnlyInValues(candidate))) {
+          || (rows.getFirst().delimiter == ','
+              && (delimiter == ';'
+                  ? hasCommasOnlyInValues(candidate)
+                  : enclosesCommas(candidate, rows)))) {
         rows = candidate;
       }
     }
@@ -158,6 +166,28 @@ final class LayoutDetector {
     return rows.stream().filter(row -> row.getWidth() > 1).count();
   }
 
+  /**
+   * Returns whether {@code rows}, split at bars or tabs, are a table whose values hold the commas.
+   * A comma in the first or last value may instead precede a list or follow a composite key.
+   */
+  private static boolean enclosesCommas(List<SampleRow> rows, List<SampleRow> commaRows) {
+    int width = rows.getFirst().getWidth();
+    return width > 1
+        && hasEqualWidths(rows)
+        && commaRows.stream().noneMatch(row -> row.hasQuotedField)
+        && commaRows.stream().anyMatch(row -> row.getWidth() <= width)
+        && rows.stream()
+            .noneMatch(
+                row ->
+                    row.values.getFirst().contains(",")
+                        || COMMA_OUTSIDE_PROSE.matcher(row.values.getLast()).find())
+        && (!hasEqualWidths(commaRows) || hasCommasOnlyInValues(rows));
+  }
+
+  private static boolean hasEqualWidths(List<SampleRow> rows) {
+    return rows.stream().mapToInt(SampleRow::getWidth).distinct().count() == 1;
+  }
+
   private static boolean hasCommasOnlyInValues(List<SampleRow> rows) {
     return countSplitRows(rows) == rows.size()
         && rows.stream()
@@ -173,7 +203,7 @@ final class LayoutDetector {
     if (rows.stream().allMatch(MultiLineRecords::hasInnerRecord)) {
       return false; // Only the joined lines themselves would suggest joining them.
     }
-    if (rows.size() > 1 && rows.stream().mapToInt(SampleRow::getWidth).distinct().count() == 1) {
+    if (rows.size() > 1 && hasEqualWidths(rows)) {
       return rows.getFirst().getWidth() > 1;
     }
     return 2 * countSplitRows(rows) > rows.size()
@@ -211,6 +241,7 @@ final class LayoutDetector {
     int firstStart = lineStarts.getFirst();
     int titleWidth = 1;
     int ambiguousStart = -1;
+    int offsetAfterNumber = -1;
     for (int start : lineStarts) {
       SampleRow row = titleWidth > MAX_TITLE_WIDTH ? null : parseRow(start);
       if (row == null
@@ -221,15 +252,21 @@ final class LayoutDetector {
           && row.countValues() >= 2 * titleWidth
           && !row.values.getFirst().startsWith("# ")
           && (COLUMN_NAME.matcher(row.values.getFirst()).matches()
-              || row.values.stream()
-                  .anyMatch(value -> !value.isEmpty() && Character.isLetter(value.charAt(0)))
-              || (start > sample.findNextLine(firstStart) && titleWidth == 1))
+              || (YEAR_OR_MONTH.matcher(row.values.getFirst()).matches()
+                  && row.values.stream()
+                      .anyMatch(value -> !value.isEmpty() && Character.isLetter(value.charAt(0))))
+              || (start > sample.findNextLine(firstStart)
+                  && titleWidth == 1
+                  && start != offsetAfterNumber))
           && hasWidthOfNextRows(row, SAMPLE_ROW_COUNT)) {
         if (row.values.stream().allMatch(COLUMN_NAME.asMatchPredicate())) {
           return start;
         }
         // A record, or the header of a pivot table, whose names are years or dates.
         ambiguousStart = start;
+      }
+      if (ColumnTypes.isNumber(row.values.getFirst())) {
+        offsetAfterNumber = row.nextStart;
       }
       if (!row.isComment() || hasWidthOfNextRows(row, 1)) {
         titleWidth = Math.max(titleWidth, row.countValues());
@@ -256,6 +293,9 @@ final class LayoutDetector {
     List<SampleRow> titleRows = title.parseRows(0, delimiter, quoting, width, Integer.MAX_VALUE);
     if (!isDirective(start) && options.findValue(InputOption.HEADER_LINE).isEmpty()) {
       checkTitle(titleRows, start, header, types);
+      if (width == 1 && !options.isVerbatim()) {
+        checkSingleColumnHeader(header, rows);
+      }
       if (title.streamLineStarts(0).anyMatch(lineStart -> startsTable(title, lineStart, header))) {
         throw createAmbiguousHeaderError(start);
       }
@@ -322,11 +362,56 @@ final class LayoutDetector {
             row -> Bytes.countByte(row.line, 0, row.line.length, (byte) row.delimiter) >= width);
   }
 
+  /**
+   * Fails if {@code header} may be a title: a row after an empty line or a comment has the same
+   * name in another spelling, or is the only text above a column of numbers.
+   */
+  private void checkSingleColumnHeader(SampleRow header, List<SampleRow> rows)
+      throws InvalidInputException {
+    Predicate<SampleRow> isNumeric = row -> ColumnTypes.isNumberOrTime(row.values.getFirst());
+    Predicate<SampleRow> isText =
+        isNumeric
+            .negate()
+            .and(
+                row ->
+                    !ColumnTypes.isNumber(row.values.getFirst())
+                        && !CellColumn.isNullSpelling(Text.of(row.values.getFirst())));
+    SampleRow previous = header;
+    for (int index = 0; index + 1 < rows.size(); index++) {
+      SampleRow row = rows.get(index);
+      if (row.countValues() > 0 && !isText.test(row)) {
+        return;
+      }
+      List<SampleRow> laterRows = rows.subList(index + 1, rows.size());
+      int start = findNextRowStart(previous);
+      if ((start > previous.nextStart || previous.isComment() || previous.countValues() == 0)
+          && isText.test(row)
+          && findNextRowStart(row) == row.nextStart
+          && !row.isComment()
+          && !Arrays.equals(row.line, header.line)
+          && (row.listNames().equals(header.listNames())
+              || (requestedNames.isEmpty()
+                  && laterRows.stream().anyMatch(isNumeric)
+                  && laterRows.stream().noneMatch(isText)))) {
+        throw createAmbiguousHeaderError(start);
+      }
+      previous = row;
+    }
+  }
+
+  private int findNextRowStart(SampleRow row) {
+    return sample.listLineStarts(row.nextStart, 1).stream().findFirst().orElse(sample.limit());
+  }
+
   /** Fails if a line above the header at {@code start} may be a record, or the real header. */
   private void checkTitle(List<SampleRow> titleRows, int start, SampleRow header, ColumnTypes types)
       throws InvalidInputException {
     // Without names, only numbers below the header or a gap above it tell it from a record.
-    boolean needsGap = requestedNames.isEmpty() && types.numericColumnIndex < 0;
+    // Numbers do not if the name above them starts with a digit, as "2XL" above 42.
+    boolean needsGap =
+        requestedNames.isEmpty()
+            && (types.numericColumnIndex < 0
+                || header.values.get(types.numericColumnIndex).matches("\\d.*"));
     for (SampleRow row : titleRows) {
       boolean isGap = row.isComment() || row.countValues() == 0 || isSeparatorHint(row);
       boolean mayBeHeader =

@@ -272,8 +272,10 @@ final class LineChunker {
   private void checkSingleLineRecord(long offset, long nextLineOffset) throws IOException {
     for (CsvParser parser : undeclaredParsers) {
       long nextOffset = findNextRecord(parser, offset, false);
-      if (nextOffset > nextLineOffset
-          && !MultiLineRecords.isProse(parseRow(parser, offset, nextOffset))) {
+      SampleRow row = nextOffset > nextLineOffset ? parseRow(parser, offset, nextOffset) : null;
+      if (row != null
+          && !MultiLineRecords.isProse(row)
+          && (row.delimiter != '|' || MultiLineRecords.hasIncompleteEnd(row))) {
         throw new InvalidInputException(
             path,
             "the line at offset %d starts a CSV record with line breaks inside quoted fields, but the first rows are not CSV. %s"

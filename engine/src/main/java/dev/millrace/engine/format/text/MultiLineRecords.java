@@ -8,6 +8,7 @@ import dev.millrace.engine.program.TextLayout;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -40,19 +41,36 @@ final class MultiLineRecords {
     int[] counts = countFieldsByLine(bytes, start, end, layout.delimiter());
     int lastIndex = counts.length - 1;
     if (layout.header() != null) {
-      List<Boolean> areRecords =
+      boolean isTsv = layout.delimiter() == '\t';
+      List<SampleRow> rows =
           new String(bytes, start, end - start, UTF_8)
               .lines()
               .filter(line -> !line.isEmpty())
-              .map(line -> new SampleRow(line.getBytes(UTF_8), layout.delimiter(), null, 0).values)
-              .map(layout.header().recordTest()::test)
+              .map(line -> new SampleRow(line.getBytes(UTF_8), layout.delimiter(), null, 0))
               .toList();
+      Predicate<List<String>> recordTest = layout.header().recordTest();
+      // Values rarely hold a tab, except to indent a line, so a TSV row of any types counts.
+      List<Boolean> areRecords =
+          rows.stream()
+              .map(
+                  row ->
+                      recordTest.test(row.values)
+                          || (isTsv
+                              && width > 1
+                              && row.getWidth() == width
+                              && !isIndentedText(row)))
+              .toList();
+      long innerRowCount =
+          rows.stream()
+              .limit(rows.size() - 1L)
+              .skip(1)
+              .filter(row -> row.getWidth() > 1 && !isIndentedText(row))
+              .count();
       int quotedDelimiterCount = Arrays.stream(counts).sum() - counts.length - (width - 1);
       // A few bad records among the lines do not make the others part of a field.
       return (areRecords.getFirst() && areRecords.getLast())
           || 3 * Collections.frequency(areRecords, true) > 2 * areRecords.size()
-          || (layout.delimiter() == '\t'
-              && Math.min(quotedDelimiterCount, countInnerRecords(counts, 2)) > 1);
+          || (isTsv && Math.min(quotedDelimiterCount, innerRowCount) > 1);
     }
     return Math.min(counts[0], counts[lastIndex]) >= width
         || countInnerRecords(counts, width) > 1
@@ -83,6 +101,10 @@ final class MultiLineRecords {
         || (row.paddedFieldCount > 0
             && !UNPADDED_DELIMITER.matcher(new String(row.line, ISO_8859_1)).find()
             && row.values.stream().noneMatch(ColumnTypes::isNumberOrTime));
+  }
+
+  private static boolean isIndentedText(SampleRow row) {
+    return row.getWidth() > 1 && row.countValues() == 1 && !row.values.getLast().isEmpty();
   }
 
   private static long countInnerRecords(int[] fieldCounts, int width) {

@@ -357,6 +357,126 @@ class AmbiguousLinesTest {
         .hasMessageContainingAll("delivery", "offset 29", "several JSON objects");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Report\n\ncost\n1\n2\n",
+        "Report\n\"\"\ncost\n1\n2\n",
+        "Report\r\n\r\ncost\r\n1\r\n2\r\n",
+        "# Report\n# January\ncost\n1\n2\n",
+        "Campaign\n\ncampaign\nc1\nc2\n"
+      })
+  void titleAboveOneColumnNeedsAnOption(String content) {
+    JobTester tester = createTester(PrintLines.class, "a.csv", content).enableHeader();
+    assertThatThrownBy(tester::runJob).hasMessageContainingAll("line 3", "--header-line");
+    assertThat(tester.setInputOption(InputOption.HEADER_LINE, "3").runJob().getRows())
+        .isEqualTo(content.lines().skip(3).toList());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "title-above-one-column", message = "to raise a throwable")
+  void titleAboveOneTextColumnNeedsAnOption() {
+    assertThatThrownBy(
+            createTester(PrintLines.class, "a.csv", "Report\n\ncity\nParis\nRome\n").enableHeader()
+                ::runJob)
+        .hasMessageContaining("--header-line");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "city\n\nBern\nParis\nRome\n",
+        "cost\nNA\n1\n2\n",
+        "cost\n\nNULL\n1\n2\n",
+        "cost\n\nNA\n\n1\n\n2\n",
+        "# cost\n1\n2\n",
+        "cost\n3\n1,50\n2,75\n4,10\n",
+        "views\n900\n1,500\n2,750\n4,100\n"
+      })
+  void singleColumnWithoutATitleIsRead(String content) {
+    assertThat(createTester(PrintLines.class, "a.tsv", content).enableHeader().runJob().getRows())
+        .isEqualTo(content.lines().skip(1).filter(line -> !line.isEmpty()).toList());
+  }
+
+  @Test
+  void valueThatStartsWithADigitIsNotSkippedAsAHeader() {
+    String content = "item\nShirt, 2XL\nShoe, 42\nShoe, 43\n";
+    assertThatThrownBy(createTester(PrintLines.class, "a.tsv", content).enableHeader()::runJob)
+        .hasMessageContaining("--header-line");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"c1|Doe, Jo\nc2|Roe, Al\n", "c1|1,50|a\nc2|2,75|b\n", "c1|a,b|5\nc2|a,b,c|6\n"})
+  void commasInValuesAreNoDelimitersWithoutAHeader(String content) {
+    for (String delimiter : List.of("|", "\t")) {
+      JobTester tester =
+          createTester(PrintFirstCsvField.class, "a.csv", content.replace("|", delimiter));
+      assertThatThrownBy(tester::runJob).hasMessageContaining("--delimiter '" + delimiter);
+      assertThat(tester.setInputOption(InputOption.DELIMITER, delimiter).runJob().getRows())
+          .containsExactly("c1", "c2");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,2|3|4\n5,6|7|8\n",
+        "c1|US|7,50\nc2|DE|8,3\n",
+        "a|b,c|d\ne|f,g|h\n",
+        "a|b,1\nc|d,1,2\n",
+        "1, Up, A|B\n2, Cars, C|D\n"
+      })
+  void listsAndCompositeKeysKeepTheCommaAsDelimiter(String content) {
+    assertThat(createTester(PrintFirstCsvField.class, "a.csv", content).runJob().getRows())
+        .isEqualTo(content.lines().map(line -> line.substring(0, line.indexOf(','))).toList());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "headerless-bars-split-at-commas", message = "to raise a throwable")
+  void decimalCommaAfterTheLastBarNeedsAnOption() {
+    assertThatThrownBy(
+            createTester(PrintFirstCsvField.class, "a.csv", "c1|1,50\nc2|2,75\n")::runJob)
+        .hasMessageContaining("--delimiter");
+  }
+
+  @Test
+  void strayQuotesInWholeRowsWithBarsAreData() {
+    String content = "1|shoes|US\n2|\"red|US\n3|hat|US\n4|tv 55\"|US\n";
+    assertThat(createTester(PrintLines.class, "a.log", content).runJob().getRows())
+        .isEqualTo(content.lines().toList());
+  }
+
+  @Test
+  void indentedLinesOfAQuotedTsvFieldAreNoRows() {
+    String content = "query\tcountry\ttrace\n1\tUS\t\"Error\n\tat a\n\tat b\n\tat c\"\n";
+    assertThat(createTester(PrintSearches.class, "a.tsv", content).runJob().getRows())
+        .containsExactly("[1, [US]]");
+  }
+
+  @Test
+  void strayQuoteInABadRecordJoinsNoTsvRows() {
+    String content = "campaign\tcost\tcountry\n\"exact\"\t1\tUS\n\"red\tn/a\tUS\ntv 55\"\t7\tUS\n";
+    assertThatThrownBy(createTester(PrintCosts.class, "a.tsv", content)::runJob)
+        .hasMessageContaining("--quoting");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"HDR20270107\n1|click|5\n2|view|6\n", "id|tags\n1|a|b|c\n2|d|e|f\n"})
+  void narrowHeaderDirectlyAboveRecordsWithIdsIsNoTitle(String content) {
+    assertThat(createTester(PrintLines.class, "a", content).enableHeader().runJob().getRows())
+        .isEqualTo(content.lines().skip(1).toList());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "numeric-first-name-below-title", message = "to raise a throwable")
+  void indexAsFirstNameDirectlyBelowATitleNeedsAnOption() {
+    assertThatThrownBy(
+            createTester(PrintLines.class, "a.csv", "Report\n0,1,site\n5,6,a\n").enableHeader()
+                ::runJob)
+        .hasMessageContaining("--header-line");
+  }
+
   private static JobTester createTester(
       Class<? extends Mapper<?, ?, ?>> job, String fileName, String content) {
     return new JobTester(job).addInputFile(fileName, content).setMaxBadRecords(9);

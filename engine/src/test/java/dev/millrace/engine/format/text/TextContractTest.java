@@ -457,7 +457,12 @@ class TextContractTest {
     assertThat(readRows(PrintOwners.class, "a.tsv", content)).containsExactly("[[Ids[[2]]]]");
     assertThatThrownBy(
             createTester(PrintOwners.class, "a.tsv", content + "2\t[{\"_id\":1}]")::runJob)
-        .hasMessageContaining("both id and a similar name");
+        .hasMessageContaining("both a column's name and the similar name _id (read as users.id)");
+    JobTester tester = createTester(PrintOwners.class, "a.tsv", content);
+    tester.addInputFile("b.tsv", "n\tusers\n2\t[{\"ID\":3}]");
+    assertThat(tester.runJob().getRows()).containsExactly("[[Ids[[2]]]]", "[[Ids[[3]]]]");
+    tester.addInputFile("b.tsv", "n\tusers\n2\t[{\"_id\":3}]");
+    assertThatThrownBy(tester::runJob).hasMessageContaining("similar name _id");
   }
 
   @Test
