@@ -124,6 +124,44 @@ class LastingFaultTest {
     assertThat(cluster.runJob(wide).summary().elapsedMillis()).isLessThan(40_000);
   }
 
+  @Test
+  void refusalsDoNotFailAJobWhileItsHealthyWorkerRestarts() {
+    failAttempts(FailureCause.STORAGE_REFUSED, workerId -> !workerId.equals("worker-0"));
+    cluster.runFor(8_000);
+    cluster.workers.getFirst().killProcess();
+    cluster.runFor(30_000);
+    cluster.workers.getFirst().restartProcess(true);
+
+    cluster.awaitCommit(job);
+  }
+
+  @Test
+  void aJobDoesNotPreemptAgainOnAWorkerThatItHasExcluded() {
+    ModelJob backlog = submitBacklog(8);
+    ModelJob urgent = new ModelJob("urgent", 900, 0);
+    urgent.outcomeEditor = (workerId, ended) -> {
+      if (workerId.equals("worker-0")) {
+        ended.setFailure(AttemptFailure.newBuilder().setCause(FailureCause.PATH_NOT_SHARED));
+      }
+    };
+    cluster.submitJob(urgent);
+    cluster.runFor(200_000);
+
+    assertThat(cluster.getStatus(backlog).attempts().preempted()).isEqualTo(4);
+  }
+
+  @Test
+  void aSuspendedJobResumesWhenAnotherProcessFreesTheDisks() {
+    job.reduceCpuMillis = 3_600_000;
+    ModelJob second = new ModelJob("second", 16, 1);
+    submitToSmallDisks(job);
+    submitToSmallDisks(second);
+    cluster.runFor(60_000);
+    cluster.workers.forEach(worker -> worker.diskCapacityBytes = 1L << 40);
+
+    assertThat(cluster.awaitCommit(second).attempts().reruns()).isPositive();
+  }
+
   /** The disks hold 20 map outputs in all. */
   private void submitToSmallDisks(ModelJob submitted) {
     cluster.workers.forEach(worker -> worker.diskCapacityBytes = 5 * submitted.segmentBytes);

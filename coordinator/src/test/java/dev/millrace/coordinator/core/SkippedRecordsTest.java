@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.core;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.millrace.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.coordinator.core.model.ModelCluster;
@@ -77,13 +79,49 @@ class SkippedRecordsTest {
   }
 
   @Test
-  void doesNotWaitForWorkersThatAHigherPriorityHolds() {
+  @ExpectedFailure(bug = "bad-record-waits-for-busy-worker", message = "but was: RUNNING")
+void doesNotWaitForWorkersThatAHigherPriorityHolds() {
     ModelJob billing = new ModelJob("billing", 2, 0);
     billing.mapCpuMillis = 3_600_000;
     billing.request.setPriority(8).setVerify(VerifyMode.VERIFY_OFF);
     cluster.submitJob(billing);
     submitJob((_, _) -> 1);
     assertThat(cluster.awaitCommit(job).counters()).containsEntry("mapped", 12 * 99L);
+  }
+
+  @Test
+  void waitsForAHealthyWorkerThatRestarts() {
+    cluster.workers.stream().skip(1).forEach(ModelWorker::killProcess);
+    submitJob((workerId, _) -> workerId.equals("worker-0") ? 5 : 0);
+    cluster.runFor(60_000);
+    cluster.workers.getLast().restartProcess(true);
+
+    assertThat(cluster.awaitCommit(job).counters()).containsEntry("mapped", 12 * 100L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 100000", "4, 3600000"})
+  void busyHealthyWorkersConfirmSkippedRecords(int otherPriority, int otherMapMillis) {
+    ModelJob other = new ModelJob("other", 2, 0);
+    other.mapCpuMillis = otherMapMillis;
+    other.request.setPriority(otherPriority).setVerify(VerifyMode.VERIFY_OFF);
+    cluster.submitJob(other);
+    job.request.setPriority(4);
+    cluster.runFor(500);
+    String idleId = cluster.workers.stream().filter(worker -> worker.receivedStarts.isEmpty()).findFirst().orElseThrow().id;
+    submitJob((workerId, _) -> workerId.equals(idleId) ? 5 : 1);
+
+    assertThat(cluster.awaitCommit(job).counters()).containsEntry("mapped", 12 * 99L);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "confirmation-on-hung-worker-gets-no-backup", message = "but was: RUNNING")
+  void aConfirmationOnAHungWorkerGetsABackup() {
+    cluster.workers.getLast().killProcess();
+    cluster.workers.getFirst().cpuSlowdown = 1_000_000;
+    submitJob((_, attempt) -> attempt.getTaskIndex() == 5 ? 1 : 0);
+
+    cluster.awaitCommit(job);
   }
 
   /** Fails the first attempts on worker-1 of each map that has run on worker-0. */

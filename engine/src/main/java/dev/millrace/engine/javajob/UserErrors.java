@@ -51,8 +51,9 @@ final class UserErrors {
     }
   }
 
+  /** User code may have passed the engine a value that a fault of the machine has caused. */
   private static boolean isThrownByEngine(Throwable thrown) {
-    return Arrays.stream(thrown.getStackTrace())
+    return Arrays.stream(thrown.getStackTrace()).noneMatch(UserErrors::isJobFrame) && Arrays.stream(thrown.getStackTrace())
         .filter(frame -> frame.getModuleName() == null)
         .findFirst()
         .filter(

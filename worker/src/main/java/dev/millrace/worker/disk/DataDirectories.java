@@ -24,6 +24,9 @@ public final class DataDirectories implements AutoCloseable {
   /** This much holds the largest archive that a job may unpack. */
   private static final long AMPLE_FREE_BYTES = 16L << 30;
 
+  /** With less, any failure of user code may be due to a lack of space. */
+  private static final long SCARCE_FREE_BYTES = 256L << 20;
+
   private final List<DataDirectory> directories;
   private final ToLongFunction<DataDirectory> freeBytes;
   private final Set<DataDirectory> nearlyFullDirectories = new HashSet<>();
@@ -111,6 +114,11 @@ public final class DataDirectories implements AutoCloseable {
    */
   public synchronized void avoidNearlyFullDisks() {
     nearlyFullDirectories.addAll(directories);
+  }
+
+  /** Like {@link #avoidNearlyFullDisks}, after a failure that does not point to the machine. */
+  public synchronized void avoidFullDisks() {
+    directories.stream().filter(directory -> freeBytes.applyAsLong(directory) < SCARCE_FREE_BYTES).forEach(nearlyFullDirectories::add);
   }
 
   /** Lists those that lack ample space, and have under half of what another one has. */

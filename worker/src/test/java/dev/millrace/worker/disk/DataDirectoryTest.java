@@ -168,6 +168,18 @@ final class DataDirectoryTest {
     }
   }
 
+  @Test
+  void aFailureOfUserCodeKeepsTheHomeOnASmallerDisk() throws IOException {
+    DataDirectory first = DataDirectory.open(root.resolve("first"));
+    DataDirectory second = DataDirectory.open(root.resolve("second"));
+    try (var disks = new DataDirectories(List.of(first, second), disk -> disk.equals(first) ? 10L << 30 : 30L << 30)) {
+      disks.avoidFullDisks();
+
+      assertThat(disks.probeDisks(0)).isFalse();
+      disks.refreshHealth(); // No probe may outlive the directories.
+    }
+  }
+
   private AttemptEnded addOutput(JobPaths paths, int mapIndex) throws IOException {
     AttemptId attempt = Fixtures.createAttempt(job, TaskKind.MAP, mapIndex, 0);
     Files.write(paths.getMapOutputFile(attempt), new byte[5]);

@@ -28,6 +28,9 @@ public final class Cluster {
   /** HDFS gives up on a silent DataNode after 10.5 minutes by default. */
   private static final long LOST_HOST_MILLIS = 660_000;
 
+  /** How long a worker that has left may merely be restarting. */
+  private static final long RESTART_TIMEOUT_MILLIS = 120_000;
+
   /** Limits the failing workers and the slow hosts: a common problem is not their own. */
   public static final double MAX_AVOIDED_FRACTION = 0.15;
 
@@ -41,6 +44,9 @@ public final class Cluster {
 
   /** When each host lost its last worker, in that order. */
   private final SequencedMap<Host, Long> lostHosts = new LinkedHashMap<>();
+
+  /** When each worker left that has not registered again, in that order. */
+  private final SequencedMap<Worker, Long> absentWorkers = new LinkedHashMap<>();
 
   private final SequencedSet<Host> healthyHosts = new LinkedHashSet<>();
 
@@ -92,6 +98,11 @@ public final class Cluster {
 
   public Collection<Worker> getWorkers() {
     return Collections.unmodifiableCollection(workersById.values());
+  }
+
+  /** Returns the workers that have left so recently that they may be restarting. */
+  public Set<Worker> getAbsentWorkers() {
+    return Collections.unmodifiableSet(absentWorkers.keySet());
   }
 
   public Set<Worker> getSuspectWorkers() {
@@ -164,6 +175,7 @@ public final class Cluster {
     hostCount += host.getWorkers().isEmpty() ? 1 : 0;
     host.addWorker(worker, clock.getActiveMillis());
     lostHosts.remove(host);
+absentWorkers.keySet().removeIf(absent -> absent.getId().equals(worker.getId()));
     workersByConnection.put(connectionId, worker);
     workersById.put(worker.getId(), worker);
     slotCount += worker.getSlotCount();
@@ -174,6 +186,7 @@ public final class Cluster {
 
   public void removeWorker(Worker worker) {
     worker.markDisconnected();
+absentWorkers.putLast(worker, clock.getActiveMillis());
     workersByConnection.remove(worker.getConnectionId());
     workersById.remove(worker.getId());
     faultExpiryMillis.remove(worker);
@@ -234,6 +247,9 @@ public final class Cluster {
       if (requireNonNull(faultExpiryMillis.get(worker)) <= nowMillis) {
         clearFault(worker, requireNonNull(worker.getFault()));
       }
+    }
+    while (!absentWorkers.isEmpty() && absentWorkers.firstEntry().getValue() + RESTART_TIMEOUT_MILLIS <= nowMillis) {
+      absentWorkers.pollFirstEntry();
     }
     while (!lostHosts.isEmpty()
         && lostHosts.firstEntry().getValue() + LOST_HOST_MILLIS <= nowMillis) {

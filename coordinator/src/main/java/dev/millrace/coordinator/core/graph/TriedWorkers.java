@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.graph;
 
+import java.util.stream.Stream;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Worker;
 import java.util.HashMap;
@@ -77,7 +78,7 @@ public final class TriedWorkers {
         || (evidence == Evidence.SAME_HOST && cluster.getHostCount() == 1);
   }
 
-  /** Accepts each worker from now on that shows no sign of a fault. */
+  /** Lets the task preempt jobs of its rank. Unless it has skipped records, it also accepts each worker that shows no sign of a fault. */
   public void stopWaiting() {
     hasStoppedWaiting = true;
   }
@@ -90,12 +91,19 @@ public final class TriedWorkers {
     Evidence evidence = getEvidence(worker);
     return isUntried(worker, cluster)
         || (hasStoppedWaiting
-            && !suspectsMachine
+            && skippingWorkerIds.isEmpty() && !suspectsMachine
             && worker.getFault() == null
             && worker.getFreeDiskBytes() >= MIN_FREE_DISK_BYTES)
-        || cluster.getWorkers().stream()
+        || streamCandidates(cluster)
             .noneMatch(
                 other -> getEvidence(other).compareTo(evidence) < 0 && job.canUseWorker(other));
+  }
+
+  /** Includes restarting workers if records or a job's progress would otherwise be lost. */
+  private Stream<Worker> streamCandidates(Cluster cluster) {
+    return !skippingWorkerIds.isEmpty() || (suspectsMachine && job.getMaps().getWinners().getWinnerCount() > 0)
+        ? Stream.concat(cluster.getWorkers().stream(), cluster.getAbsentWorkers().stream())
+        : cluster.getWorkers().stream();
   }
 
   private Evidence getEvidence(Worker worker) {

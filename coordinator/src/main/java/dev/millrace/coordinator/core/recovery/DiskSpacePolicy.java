@@ -27,6 +27,13 @@ public final class DiskSpacePolicy {
       Comparator.<Job>comparingInt(job -> -job.getLedger().getPriority())
           .thenComparingLong(Job::getSequence);
 
+  /** The free space beyond which something other than map outputs must have filled the disks. */
+  private static final class ResumptionThreshold {
+    private long freeBytes;
+  }
+
+  private static final Attachable.Key<ResumptionThreshold> THRESHOLD = new Attachable.Key<>(ResumptionThreshold::new);
+
   private final Outbox outbox;
   private final Cluster cluster;
   private final TaskGraph graph;
@@ -59,10 +66,14 @@ public final class DiskSpacePolicy {
     }
   }
 
-  /** Ends the suspension of {@code job} if the other job has ended or no longer precedes it. */
+  /** Ends the suspension of {@code job} if the other job has ended or no longer precedes it, or if ample space has become free. */
   public void checkSuspension(Job job) {
     Job other = job.getSuspendingJob();
     if (other != null && (other.isRemoved() || PRECEDENCE.compare(job, other) < 0)) {
+      graph.setSuspendingJob(job, null);
+    } else if (other != null && sumFreeBytes(other) > job.getAttachment(THRESHOLD).freeBytes) {
+      // If that proves too little, the next suspension does not end in the same way.
+      job.getAttachment(THRESHOLD).freeBytes = 2 * sumFreeBytes(other);
       graph.setSuspendingJob(job, null);
     }
   }
@@ -75,11 +86,7 @@ public final class DiskSpacePolicy {
             .filter(other -> PRECEDENCE.compare(job, other) < 0 && sumOutputBytes(other) > 0)
             .toList();
     long copiedBytes = jobs.stream().mapToLong(catalog::sumCopiedBytes).sum();
-    long freeBytes =
-        cluster.getWorkers().stream()
-            .filter(job::canUseWorker)
-            .mapToLong(Worker::getFreeDiskBytes)
-            .sum();
+    long freeBytes = sumFreeBytes(job);
     if (copiedBytes + laterJobs.stream().mapToLong(this::sumOutputBytes).sum() <= freeBytes) {
       return;
     }
@@ -92,11 +99,18 @@ public final class DiskSpacePolicy {
   private void suspendJob(Job victim, Job job) {
     String message = "Job " + job.getLedger().getId() + " needs the workers' disk space";
     outbox.logWarning(message + ", so job " + victim.getLedger().getId() + " is suspended");
+    long capacityBytes = sumFreeBytes(job) + graph.listJobs().stream().mapToLong(this::sumOutputBytes).sum();
+    ResumptionThreshold threshold = victim.getAttachment(THRESHOLD);
+    threshold.freeBytes = Math.max(threshold.freeBytes, 2 * capacityBytes);
     graph.setSuspendingJob(victim, job);
     graph.cancelAllAttempts(victim, message);
     for (OutputHolder holder : catalog.listHolders(victim)) {
       holder.listOutputs().forEach(output -> catalog.loseOutput(output, message));
     }
+  }
+
+  private long sumFreeBytes(Job job) {
+    return cluster.getWorkers().stream().filter(job::canUseWorker).mapToLong(Worker::getFreeDiskBytes).sum();
   }
 
   private long sumOutputBytes(Job job) {

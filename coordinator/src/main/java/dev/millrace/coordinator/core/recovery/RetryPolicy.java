@@ -50,7 +50,7 @@ public final class RetryPolicy {
   private static final long UNSHARED_TIMEOUT_MILLIS = 3_000;
   private static final long UNSHARED_AFTER_PROGRESS_TIMEOUT_MILLIS = 120_000;
 
-  /** How long a task waits for other workers whose slots all belong to higher priorities. */
+  /** How long a task waits for other workers whose slots all belong to other jobs of at least its priority. */
   private static final long OTHER_WORKER_TIMEOUT_MILLIS = 20_000;
 
   /** How long a job waits for a worker with enough memory. */
@@ -194,7 +194,7 @@ public final class RetryPolicy {
     }
   }
 
-  /** Keeps a task from waiting for workers that higher priorities may hold for hours. */
+  /** Keeps a task from waiting for workers that other jobs may hold for hours. */
   public void checkOtherWorkerWait(Job job) {
     Stage stage = job.findRunnableStage();
     Task next = stage == null ? null : stage.getPending().getAll().findFirst();
@@ -207,16 +207,16 @@ public final class RetryPolicy {
     if (!tried.hasStoppedWaiting()
         && cluster.getWorkers().stream()
             .filter(worker -> job.canUseWorker(worker) && tried.isUntried(worker, cluster))
-            .allMatch(worker -> isHeldByHigherPriorities(worker, job))) {
+            .allMatch(worker -> isHeldByOtherJobs(worker, job))) {
       tried.stopWaiting();
     }
   }
 
-  private boolean isHeldByHigherPriorities(Worker worker, Job job) {
+  private boolean isHeldByOtherJobs(Worker worker, Job job) {
     int heldCount =
         graph.listAssignments(worker).stream()
             .filter(
-                other -> other.getJob().getLedger().getPriority() > job.getLedger().getPriority())
+                other -> !other.getJob().equals(job) && other.getJob().getLedger().getPriority() >= job.getLedger().getPriority())
             .mapToInt(Assignment::getSlotCount)
             .sum();
     return heldCount + job.countSlots(worker) > worker.getSlotCount();

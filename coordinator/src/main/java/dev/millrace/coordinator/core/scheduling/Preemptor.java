@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.scheduling;
 
+import dev.millrace.coordinator.core.graph.JobWorker;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.cluster.Attachable;
@@ -171,7 +172,9 @@ final class Preemptor {
     List<Assignment> running = graph.listAssignments(worker);
     int missingCount = countSlots(running) + job.countSlots(worker) - worker.getSlotCount();
     StorageProbes probes = job.getAttachment(STORAGE_PROBES);
-    boolean preemptsOtherJobs = probes.allowsPreemption(job, worker, clock.getActiveMillis());
+    JobWorker jobWorker = job.findJobWorker(worker);
+    boolean preemptsOtherJobs = probes.allowsPreemption(job, worker, clock.getActiveMillis())
+        && (jobWorker == null || !jobWorker.isExcluded() || job.excludesAllWorkers(cluster));
     List<Assignment> victims =
         running.stream()
             .filter(other -> preemptsOtherJobs || other.getJob().equals(job))
@@ -226,8 +229,7 @@ final class Preemptor {
     if (holder.getRank() != entry.getRank()) {
       return false;
     }
-    if (entry.isFirstSmallJob()
-        && !holder.job().isSmall()
+    if (((entry.isFirstSmallJob() && !holder.job().isSmall()) || needsBusyWorker(entry.job()))
         && victim.listRunningMembers().stream()
             .allMatch(
                 member ->
@@ -238,6 +240,12 @@ final class Preemptor {
     // The holder keeps at least as many slots as the other gets, so it cannot take them back.
     return holder.countSurplusSlots(entry)
         >= neededCount + Math.max(neededCount, victim.getSlotCount());
+  }
+
+  private static boolean needsBusyWorker(Job job) {
+    Stage stage = job.findRunnableStage();
+    Task next = stage == null ? null : stage.getPending().getAll().findFirst();
+    return next != null && next.requiresOtherWorker() && next.getTriedWorkers().hasStoppedWaiting();
   }
 
   private boolean isStarved(JobQueue.Entry entry) {
