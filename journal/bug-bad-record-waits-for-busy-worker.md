@@ -1,14 +1,15 @@
-# A task waited for a worker that a higher priority held
+# A skipped record waits for a worker that a higher priority holds (open)
 
 Found by a model testing the cluster.
 
-**Symptom.** A job with a skipped record, or with its last attempt to run, waited beside an idle worker for as long as a higher priority held the other one.
+**Symptom.** A job with a record that user code rejected waits beside an idle worker while higher priorities hold all others. Earlier releases do not wait.
 
-**Cause.** The fixes for [the full disk](bug-full-disk-drops-records.md) and [the retries](bug-retries-return-to-bad-worker.md) waited for another worker without a timeout. No release had this bug.
+**Cause.** The fix for [the full disk](bug-full-disk-drops-records.md) needs a second machine to confirm the skipped record.
 
-**Fix.** The wait ends after 20 s if higher priorities hold all untried workers. It continues while anything points to a fault of the idle worker: it is avoided, has under 1 GiB free, or failed the task with an errno or a refusal.
-A wrong total is worse than a late one.
+**Fix.** None for skipped records. A failing task's last attempt stops waiting after 20 s, unless the idle worker shows a sign of a fault.
 
-**Test.** `SkippedRecordsTest.doesNotWaitForWorkersThatAHigherPriorityHolds`.
+**Rejected.** Letting the idle worker confirm itself after 20 s [committed a wrong total](bug-worker-restart-confirms-own-skips.md). Preempting the higher priority would let any user delay it.
 
-**Cost.** Such a job then has only the protection of a cluster of one machine.
+**Test.** `SkippedRecordsTest.doesNotWaitForWorkersThatAHigherPriorityHolds` is an expected failure.
+
+**Cost.** Such a job is late.

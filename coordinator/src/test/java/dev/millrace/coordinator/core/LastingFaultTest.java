@@ -139,11 +139,12 @@ class LastingFaultTest {
   void aJobDoesNotPreemptAgainOnAWorkerThatItHasExcluded() {
     ModelJob backlog = submitBacklog(8);
     ModelJob urgent = new ModelJob("urgent", 900, 0);
-    urgent.outcomeEditor = (workerId, ended) -> {
-      if (workerId.equals("worker-0")) {
-        ended.setFailure(AttemptFailure.newBuilder().setCause(FailureCause.PATH_NOT_SHARED));
-      }
-    };
+    urgent.outcomeEditor =
+        (workerId, ended) -> {
+          if (workerId.equals("worker-0")) {
+            ended.setFailure(AttemptFailure.newBuilder().setCause(FailureCause.PATH_NOT_SHARED));
+          }
+        };
     cluster.submitJob(urgent);
     cluster.runFor(200_000);
 

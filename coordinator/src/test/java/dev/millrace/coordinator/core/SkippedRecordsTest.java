@@ -1,7 +1,5 @@
 package dev.millrace.coordinator.core;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.millrace.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.coordinator.core.model.ModelCluster;
@@ -12,11 +10,13 @@ import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.MapResult;
 import dev.millrace.protocol.message.VerifyMode;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.ToIntBiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A result that omits records counts only if another machine omits the same ones. */
@@ -80,7 +80,7 @@ class SkippedRecordsTest {
 
   @Test
   @ExpectedFailure(bug = "bad-record-waits-for-busy-worker", message = "but was: RUNNING")
-void doesNotWaitForWorkersThatAHigherPriorityHolds() {
+  void doesNotWaitForWorkersThatAHigherPriorityHolds() {
     ModelJob billing = new ModelJob("billing", 2, 0);
     billing.mapCpuMillis = 3_600_000;
     billing.request.setPriority(8).setVerify(VerifyMode.VERIFY_OFF);
@@ -108,7 +108,12 @@ void doesNotWaitForWorkersThatAHigherPriorityHolds() {
     cluster.submitJob(other);
     job.request.setPriority(4);
     cluster.runFor(500);
-    String idleId = cluster.workers.stream().filter(worker -> worker.receivedStarts.isEmpty()).findFirst().orElseThrow().id;
+    String idleId =
+        cluster.workers.stream()
+            .filter(worker -> worker.receivedStarts.isEmpty())
+            .findFirst()
+            .orElseThrow()
+            .id;
     submitJob((workerId, _) -> workerId.equals(idleId) ? 5 : 1);
 
     assertThat(cluster.awaitCommit(job).counters()).containsEntry("mapped", 12 * 99L);

@@ -16,6 +16,8 @@ final class UserErrors {
   private static final int MAX_REASON_LENGTH = 1000;
   private static final Pattern ENGINE_CLASS = Pattern.compile("dev\\.millrace\\.(api|engine)\\.");
 
+  private static final Pattern LINE_CLASS = Pattern.compile(ENGINE_CLASS.pattern() + ".*Line");
+
   private UserErrors() {}
 
   static TaskFailure createFailure(String summary, Throwable thrown) {
@@ -51,14 +53,23 @@ final class UserErrors {
     }
   }
 
-  /** User code may have passed the engine a value that a fault of the machine has caused. */
-  private static boolean isThrownByEngine(Throwable thrown) {
-    return Arrays.stream(thrown.getStackTrace()).noneMatch(UserErrors::isJobFrame) && Arrays.stream(thrown.getStackTrace())
-        .filter(frame -> frame.getModuleName() == null)
-        .findFirst()
-        .filter(
-            frame -> !isJobFrame(frame) && ENGINE_CLASS.matcher(frame.getClassName()).lookingAt())
-        .isPresent();
+  /**
+   * Of user code's calls, only those of {@code Line} count, since a fault of the machine may have
+   * caused the others' arguments.
+   */
+  static boolean isThrownByEngine(Throwable thrown) {
+    StackTraceElement[] frames = thrown.getStackTrace();
+    int jobIndex = (int) Arrays.stream(frames).takeWhile(frame -> !isJobFrame(frame)).count();
+    return jobIndex > 0
+        && (jobIndex == frames.length
+            || LINE_CLASS.matcher(frames[jobIndex - 1].getClassName()).matches())
+        && Arrays.stream(thrown.getStackTrace())
+            .filter(frame -> frame.getModuleName() == null)
+            .findFirst()
+            .filter(
+                frame ->
+                    !isJobFrame(frame) && ENGINE_CLASS.matcher(frame.getClassName()).lookingAt())
+            .isPresent();
   }
 
   /** The command line recognizes the start of this message and adds a replay command. */

@@ -61,10 +61,11 @@ final class ExecutorDriver implements ExecutorStarter {
             }
             if (report.hasFailure() && Failures.isPossibleDiskFailure(report.getFailure())) {
               disks.refreshHealth();
-disks.avoidFullDisks();
+              disks.avoidFullDisks();
             }
             if (report.hasFailure()
-                && (report.getFailure().getCause() == FailureCause.RESOURCE_ERROR || report.getFailure().getCause() == FailureCause.WORKER_FAULT)) {
+                && (report.getFailure().getCause() == FailureCause.RESOURCE_ERROR
+                    || report.getFailure().getCause() == FailureCause.WORKER_FAULT)) {
               disks.avoidNearlyFullDisks();
             }
             ExecutorReport accepted =

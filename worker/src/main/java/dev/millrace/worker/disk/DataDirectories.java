@@ -118,7 +118,9 @@ public final class DataDirectories implements AutoCloseable {
 
   /** Like {@link #avoidNearlyFullDisks}, after a failure that does not point to the machine. */
   public synchronized void avoidFullDisks() {
-    directories.stream().filter(directory -> freeBytes.applyAsLong(directory) < SCARCE_FREE_BYTES).forEach(nearlyFullDirectories::add);
+    directories.stream()
+        .filter(directory -> freeBytes.applyAsLong(directory) < SCARCE_FREE_BYTES)
+        .forEach(nearlyFullDirectories::add);
   }
 
   /** Lists those that lack ample space, and have under half of what another one has. */

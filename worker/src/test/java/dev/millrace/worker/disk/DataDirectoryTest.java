@@ -172,7 +172,9 @@ final class DataDirectoryTest {
   void aFailureOfUserCodeKeepsTheHomeOnASmallerDisk() throws IOException {
     DataDirectory first = DataDirectory.open(root.resolve("first"));
     DataDirectory second = DataDirectory.open(root.resolve("second"));
-    try (var disks = new DataDirectories(List.of(first, second), disk -> disk.equals(first) ? 10L << 30 : 30L << 30)) {
+    try (var disks =
+        new DataDirectories(
+            List.of(first, second), disk -> disk.equals(first) ? 10L << 30 : 30L << 30)) {
       disks.avoidFullDisks();
 
       assertThat(disks.probeDisks(0)).isFalse();

@@ -175,7 +175,7 @@ public final class Cluster {
     hostCount += host.getWorkers().isEmpty() ? 1 : 0;
     host.addWorker(worker, clock.getActiveMillis());
     lostHosts.remove(host);
-absentWorkers.keySet().removeIf(absent -> absent.getId().equals(worker.getId()));
+    absentWorkers.keySet().removeIf(absent -> absent.getId().equals(worker.getId()));
     workersByConnection.put(connectionId, worker);
     workersById.put(worker.getId(), worker);
     slotCount += worker.getSlotCount();
@@ -186,7 +186,7 @@ absentWorkers.keySet().removeIf(absent -> absent.getId().equals(worker.getId()))
 
   public void removeWorker(Worker worker) {
     worker.markDisconnected();
-absentWorkers.putLast(worker, clock.getActiveMillis());
+    absentWorkers.putLast(worker, clock.getActiveMillis());
     workersByConnection.remove(worker.getConnectionId());
     workersById.remove(worker.getId());
     faultExpiryMillis.remove(worker);
@@ -248,7 +248,8 @@ absentWorkers.putLast(worker, clock.getActiveMillis());
         clearFault(worker, requireNonNull(worker.getFault()));
       }
     }
-    while (!absentWorkers.isEmpty() && absentWorkers.firstEntry().getValue() + RESTART_TIMEOUT_MILLIS <= nowMillis) {
+    while (!absentWorkers.isEmpty()
+        && absentWorkers.firstEntry().getValue() + RESTART_TIMEOUT_MILLIS <= nowMillis) {
       absentWorkers.pollFirstEntry();
     }
     while (!lostHosts.isEmpty()

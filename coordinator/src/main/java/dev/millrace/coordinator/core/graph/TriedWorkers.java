@@ -1,12 +1,12 @@
 package dev.millrace.coordinator.core.graph;
 
-import java.util.stream.Stream;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Worker;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The workers on which a task had an outcome that their machine may have caused. Its next attempt
@@ -78,7 +78,10 @@ public final class TriedWorkers {
         || (evidence == Evidence.SAME_HOST && cluster.getHostCount() == 1);
   }
 
-  /** Lets the task preempt jobs of its rank. Unless it has skipped records, it also accepts each worker that shows no sign of a fault. */
+  /**
+   * Lets the task preempt jobs of its rank. Unless it has skipped records, it also accepts each
+   * worker that shows no sign of a fault.
+   */
   public void stopWaiting() {
     hasStoppedWaiting = true;
   }
@@ -91,7 +94,8 @@ public final class TriedWorkers {
     Evidence evidence = getEvidence(worker);
     return isUntried(worker, cluster)
         || (hasStoppedWaiting
-            && skippingWorkerIds.isEmpty() && !suspectsMachine
+            && skippingWorkerIds.isEmpty()
+            && !suspectsMachine
             && worker.getFault() == null
             && worker.getFreeDiskBytes() >= MIN_FREE_DISK_BYTES)
         || streamCandidates(cluster)
@@ -101,7 +105,8 @@ public final class TriedWorkers {
 
   /** Includes restarting workers if records or a job's progress would otherwise be lost. */
   private Stream<Worker> streamCandidates(Cluster cluster) {
-    return !skippingWorkerIds.isEmpty() || (suspectsMachine && job.getMaps().getWinners().getWinnerCount() > 0)
+    return !skippingWorkerIds.isEmpty()
+            || (suspectsMachine && job.getMaps().getWinners().getWinnerCount() > 0)
         ? Stream.concat(cluster.getWorkers().stream(), cluster.getAbsentWorkers().stream())
         : cluster.getWorkers().stream();
   }

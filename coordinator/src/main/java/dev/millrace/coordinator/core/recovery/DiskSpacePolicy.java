@@ -32,7 +32,8 @@ public final class DiskSpacePolicy {
     private long freeBytes;
   }
 
-  private static final Attachable.Key<ResumptionThreshold> THRESHOLD = new Attachable.Key<>(ResumptionThreshold::new);
+  private static final Attachable.Key<ResumptionThreshold> THRESHOLD =
+      new Attachable.Key<>(ResumptionThreshold::new);
 
   private final Outbox outbox;
   private final Cluster cluster;
@@ -66,7 +67,10 @@ public final class DiskSpacePolicy {
     }
   }
 
-  /** Ends the suspension of {@code job} if the other job has ended or no longer precedes it, or if ample space has become free. */
+  /**
+   * Ends the suspension of {@code job} if the other job has ended or no longer precedes it, or if
+   * ample space has become free.
+   */
   public void checkSuspension(Job job) {
     Job other = job.getSuspendingJob();
     if (other != null && (other.isRemoved() || PRECEDENCE.compare(job, other) < 0)) {
@@ -99,7 +103,8 @@ public final class DiskSpacePolicy {
   private void suspendJob(Job victim, Job job) {
     String message = "Job " + job.getLedger().getId() + " needs the workers' disk space";
     outbox.logWarning(message + ", so job " + victim.getLedger().getId() + " is suspended");
-    long capacityBytes = sumFreeBytes(job) + graph.listJobs().stream().mapToLong(this::sumOutputBytes).sum();
+    long capacityBytes =
+        sumFreeBytes(job) + graph.listJobs().stream().mapToLong(this::sumOutputBytes).sum();
     ResumptionThreshold threshold = victim.getAttachment(THRESHOLD);
     threshold.freeBytes = Math.max(threshold.freeBytes, 2 * capacityBytes);
     graph.setSuspendingJob(victim, job);
@@ -110,7 +115,10 @@ public final class DiskSpacePolicy {
   }
 
   private long sumFreeBytes(Job job) {
-    return cluster.getWorkers().stream().filter(job::canUseWorker).mapToLong(Worker::getFreeDiskBytes).sum();
+    return cluster.getWorkers().stream()
+        .filter(job::canUseWorker)
+        .mapToLong(Worker::getFreeDiskBytes)
+        .sum();
   }
 
   private long sumOutputBytes(Job job) {

@@ -50,7 +50,10 @@ public final class RetryPolicy {
   private static final long UNSHARED_TIMEOUT_MILLIS = 3_000;
   private static final long UNSHARED_AFTER_PROGRESS_TIMEOUT_MILLIS = 120_000;
 
-  /** How long a task waits for other workers whose slots all belong to other jobs of at least its priority. */
+  /**
+   * How long a task waits for other workers whose slots all belong to other jobs of at least its
+   * priority.
+   */
   private static final long OTHER_WORKER_TIMEOUT_MILLIS = 20_000;
 
   /** How long a job waits for a worker with enough memory. */
@@ -216,7 +219,10 @@ public final class RetryPolicy {
     int heldCount =
         graph.listAssignments(worker).stream()
             .filter(
-                other -> !other.getJob().equals(job) && other.getJob().getLedger().getPriority() >= job.getLedger().getPriority())
+                other ->
+                    !other.getJob().equals(job)
+                        && other.getJob().getLedger().getPriority()
+                            >= job.getLedger().getPriority())
             .mapToInt(Assignment::getSlotCount)
             .sum();
     return heldCount + job.countSlots(worker) > worker.getSlotCount();

@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core.scheduling;
 
-import dev.millrace.coordinator.core.graph.JobWorker;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.cluster.Attachable;
@@ -10,6 +9,7 @@ import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Assignment;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.JobWorker;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
@@ -173,8 +173,9 @@ final class Preemptor {
     int missingCount = countSlots(running) + job.countSlots(worker) - worker.getSlotCount();
     StorageProbes probes = job.getAttachment(STORAGE_PROBES);
     JobWorker jobWorker = job.findJobWorker(worker);
-    boolean preemptsOtherJobs = probes.allowsPreemption(job, worker, clock.getActiveMillis())
-        && (jobWorker == null || !jobWorker.isExcluded() || job.excludesAllWorkers(cluster));
+    boolean preemptsOtherJobs =
+        probes.allowsPreemption(job, worker, clock.getActiveMillis())
+            && (jobWorker == null || !jobWorker.isExcluded() || job.excludesAllWorkers(cluster));
     List<Assignment> victims =
         running.stream()
             .filter(other -> preemptsOtherJobs || other.getJob().equals(job))
