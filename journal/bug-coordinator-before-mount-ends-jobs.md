@@ -12,3 +12,5 @@ Jobs that 0.3.0 accepted have no such record. The deletion of an ended job's sta
 **Tests.** `StagingDirectoryTest#tellsAnUnmountedDirectoryFromADeletedOne`, `LocalMountsTest`.
 
 **Cost.** On `file:`, one read of the mount table for each submission and two `stat` calls for each commit step. Not timed. A job whose file system never returns waits until an operator ends it as its status says.
+
+**Open.** `StagingDirectoryTest#deletionOfAnUnmountedDirectoryWaits` shows that such a deletion counts as done, and is expected to fail. It imitates the absent mount.

@@ -14,3 +14,5 @@ A change that is undone before that comparison is not noticed.
 **Test.** `ScratchCorruptionTest`.
 
 **Cost.** Each command of a job with `--archive` reads the unpacked files once, mostly from the page cache. Not timed.
+
+**Open.** `aTemporaryChangeOfAnArchiveFailsTheTask` shows the change that is undone, and is expected to fail.

@@ -11,3 +11,5 @@ covered; only a second process could see it.
 **Test.** `JavaSemanticsTest.jobThatEndsTheClientsJvmFails`.
 
 **Cost.** None known.
+
+**Open.** `JavaSemanticsTest.jobThatHaltsTheClientByReflectionFails` is expected to fail.

@@ -21,3 +21,5 @@ worker fault would let a job that leaks descriptors mark every worker as suspect
 **Test.** `SkippedRecordsTest`; `aFullDiskIsNoBadRecord` in `JobFailuresTest` and `PythonJobTest`.
 
 **Cost.** A split with such a record is mapped twice, and the second attempt waits for a slot on another host. Not timed. `MapResult` has a new field, which older releases ignore.
+
+**Open.** `PythonSemanticsTest.fullDiskOfAChildProcessIsNoBadRecord` shows a lasting fault without an errno on the only machine, and is expected to fail.

@@ -17,3 +17,5 @@ its namespace's ID through `ClientProtocol`.
 
 **Cost.** Two look-ups for each active job whose output has the name of a component of the new one, or the reverse.
 A backfill also looks into the output of each active overwrite, so it waits if that storage is down. Not timed.
+
+**Open.** Other overlaps through a mount are not looked for. `OutputAliasesTest.looksForAnyDirectoryInAnOutputOfAnyName` is expected to fail; no such mount was run.

@@ -10,3 +10,5 @@ in a new staging directory and on the pinned input, at most `--max-attempts` tim
 **Tests.** `PipelineStagingIT`. The simulation no longer lets a job fail for a damaged stage before it has used up its restarts.
 
 **Cost.** All stages run again, not only the damaged one. A file whose content is corrupt under unchanged metadata still fails the pipeline when it is read.
+
+**Open.** `PipelineStagingIT#recomputesAStageThatIsCorruptUnderUnchangedMetadata` is expected to fail.

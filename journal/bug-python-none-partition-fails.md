@@ -7,3 +7,5 @@ Found by a model testing the fixes of formats.
 - **Fix.** There an empty field is null again. Such rows cannot tell the two apart; `OUTPUT_COLUMNS` can.
 - **Test.** `OutputColumnsTest.emptyFieldOfAnUntypedRowIsANull`.
 - **Cost.** None.
+
+**Open.** Empty text in such rows therefore reads back as null. `PythonSemanticsTest.emptyTextOfAnUntypedRowIsNoNull` is expected to fail.

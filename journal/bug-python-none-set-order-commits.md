@@ -14,3 +14,5 @@ one in `typing`, which a `.pth` file had imported. Turning off address randomiza
 **Test.** `PythonSemanticsTest.hashOfNoneIsTheSameInEveryProcess`.
 
 **Cost.** A second interpreter start for each process on those versions, where `sys.flags` becomes a `namedtuple`. Not timed.
+
+**Open.** `StreamingJobTest.hashOfNoneIsFixedInTheInterpreterOfACommand` is expected to fail before Python 3.12.

@@ -21,3 +21,5 @@ again until nothing vanishes favors the moments at which the files are elsewhere
 `refusesADirectoryInWhichFilesKeepBeingRenamed`.
 
 **Cost.** One more status call for each directory, and four listings of an input in which files keep arriving. Not timed.
+
+**Open.** `InputListerTest.refusesAnInputWhoseFileIsNeverSeen` moves a file so that it escapes all four listings, and is expected to fail.

@@ -11,3 +11,5 @@ as `head` does, cannot be observed.
 **Test.** `CommandRunnerTest.commandThatLeavesItsLastLineUnreadFails`.
 
 **Cost.** One more thread for each command. Not timed. A command that stops early on purpose needs `&& cat >/dev/null` for small inputs too.
+
+**Open.** `StreamingJobTest.commandThatDropsLinesOfASmallInputFails` shows both exceptions, and is expected to fail.

@@ -15,3 +15,6 @@ correct commands](bug-streaming-handled-subshell-failure-fails.md).
 `failureEarlyInAPipelineInsideAConditionalStageFails` is expected to fail.
 
 **Cost.** Such a command runs a trap for each simple command, and forks once more for each subshell or substitution. Not timed.
+
+**Also open.** Bash discards the status of `<(command)` and of a background process, even under `pipefail`.
+`StreamingJobTest.failureOfASubstitutionOrBackgroundProcessFails` is expected to fail.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import dev.millrace.storage.file.FileStorage;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.StandardProtocolFamily;
@@ -211,6 +212,20 @@ class InputListerTest {
 
     assertThatThrownBy(() -> listNames("logs"))
         .hasMessageContaining("moving was renamed or deleted");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "rename-during-listing", message = "to raise a throwable")
+  void refusesAnInputWhoseFileIsNeverSeen() throws IOException {
+    createFiles("logs/archive/a", "logs/incoming/b");
+    Path source = directory.resolve("logs/incoming/b");
+    Path target = directory.resolve("logs/archive/b");
+    runAfterEachListing("archive", () -> Files.move(source, target));
+    runAfterEachListing("incoming", () -> Files.move(target, source));
+
+    // The inner assertion confirms that an accepted listing lacks the file.
+    assertThatThrownBy(() -> assertThat(listNames("logs")).containsExactly("logs/archive/a"))
+        .isInstanceOf(StorageException.class);
   }
 
   private void runAfterEachListing(String directoryName, Executable action) {

@@ -6,6 +6,7 @@ import dev.millrace.systemtests.client.Cli;
 import dev.millrace.systemtests.client.ClusterClient;
 import dev.millrace.systemtests.support.FileTrees;
 import dev.millrace.systemtests.support.Polling;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,29 +63,9 @@ class PipelineStagingIT {
   void recomputesAChangedStageAndPublishesAnEmptyOne(String changedDirectory, boolean usesLookup)
       throws IOException {
     String jobId = "stages-" + changedDirectory + "-" + usesLookup;
-    String lastStage =
-        usesLookup ? "LookUp.class, graph.getInput()).addLookup(counts)" : "Copy.class, counts)";
     Path output = directory.resolve("parent/output");
     ClusterClient client = SharedCluster.getClient();
-    client
-        .runCommand(
-            "run",
-            Files.writeString(directory.resolve("Stages.java"), PIPELINE.replace("%s", lastStage)),
-            List.of(
-                "--input",
-                Files.writeString(directory.resolve("words"), "a\na\n"),
-                "--output",
-                output),
-            List.of("--reducers", 2, "--partition-by", "key", "--param", "directory=" + directory),
-            List.of("--job-id", jobId, "--detach"))
-        .requireSuccess();
-    Polling.waitUntil("the second stage runs", () -> Files.exists(directory.resolve("started")));
-
-    List<Path> files =
-        FileTrees.listFiles(output.getParent()).stream()
-            .filter(file -> file.toString().contains("/" + changedDirectory + "/"))
-            .sorted(Comparator.comparingLong(file -> file.toFile().length()))
-            .toList();
+    List<Path> files = runFirstStage(jobId, usesLookup, output, changedDirectory);
     if (usesLookup) {
       Files.write(files.getLast(), Files.readAllBytes(files.getFirst()));
     } else {
@@ -113,5 +94,45 @@ class PipelineStagingIT {
             List.of("--sequential", "--partition-by", "key", "--param", "directory=" + directory))
         .requireSuccess();
     assertThat(directory.resolve("output/empty")).isEmptyDirectory();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "pipeline-fails-on-lost-stage-file", message = "is damaged: Restored data")
+  void recomputesAStageThatIsCorruptUnderUnchangedMetadata() throws IOException {
+    Path output = directory.resolve("parent/output");
+    Path file = runFirstStage("stages-corrupt", false, output, "records").getLast();
+    var modificationTime = Files.getLastModifiedTime(file);
+    byte[] content = Files.readAllBytes(file);
+    content[10] ^= 1;
+    Files.setLastModifiedTime(Files.write(file, content), modificationTime);
+    Files.createFile(directory.resolve("gate"));
+
+    SharedCluster.getClient().runCommand("wait", "stages-corrupt").requireSuccess();
+    assertThat(SharedCluster.readRows(output.resolve("last/key=a"))).containsExactly("2");
+  }
+
+  /** Returns the files of the first stage in {@code changedDirectory}, shortest first. */
+  private List<Path> runFirstStage(String jobId, boolean usesLookup, Path output, String changedDirectory) throws IOException {
+    String lastStage =
+        usesLookup ? "LookUp.class, graph.getInput()).addLookup(counts)" : "Copy.class, counts)";
+    SharedCluster.getClient()
+        .runCommand(
+            "run",
+            Files.writeString(directory.resolve("Stages.java"), PIPELINE.replace("%s", lastStage)),
+            List.of(
+                "--input",
+                Files.writeString(directory.resolve("words"), "a\na\n"),
+                "--output",
+                output),
+            List.of("--reducers", 2, "--partition-by", "key", "--param", "directory=" + directory),
+            List.of("--job-id", jobId, "--detach"))
+        .requireSuccess();
+    Polling.waitUntil("the second stage runs", () -> Files.exists(directory.resolve("started")));
+
+    return
+        FileTrees.listFiles(output.getParent()).stream()
+            .filter(file -> file.toString().contains("/" + changedDirectory + "/"))
+            .sorted(Comparator.comparingLong(file -> file.toFile().length()))
+            .toList();
   }
 }

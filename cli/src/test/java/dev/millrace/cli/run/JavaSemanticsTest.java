@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.millrace.cli.Main;
 import dev.millrace.cli.support.Distribution;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -38,6 +39,31 @@ class JavaSemanticsTest extends LocalRunFixture {
   @ValueSource(strings = {"System.exit(0);", "Runtime.getRuntime().halt(0);"})
   @Timeout(120)
   void jobThatEndsTheClientsJvmFails(String statement) throws Exception {
+    Process client = startClient(statement);
+    assertThat(new String(client.getInputStream().readAllBytes(), UTF_8))
+        .contains("the job called");
+    assertThat(client.waitFor()).isEqualTo(1);
+    assertThat(output).doesNotExist();
+    // The client's watchdog deletes the staging directory.
+    await().forever().until(() -> listNames(directory).size() == 2);
+  }
+
+  @Test
+  @Timeout(120)
+  @ExpectedFailure(bug = "exit-in-job-reports-success", message = "exit code without an output")
+  void jobThatHaltsTheClientByReflectionFails() throws Exception {
+    Process client =
+        startClient(
+            """
+            try { Runtime.class.getMethod("halt", int.class).invoke(Runtime.getRuntime(), 0); }
+            catch (ReflectiveOperationException e) { throw new AssertionError(e); }
+            """);
+    int exitCode = client.waitFor();
+    await().forever().until(() -> listNames(directory).size() == 2);
+    assertThat(exitCode).as("exit code without an output").isNotZero();
+  }
+
+  private Process startClient(String statement) throws IOException {
     Stream<Object> command =
         Stream.of(
             Distribution.getJdkProgram("java"),
@@ -52,15 +78,9 @@ class JavaSemanticsTest extends LocalRunFixture {
             input,
             "--output",
             output);
-    Process client =
+    return
         new ProcessBuilder(command.map(Object::toString).toList())
             .redirectErrorStream(true)
             .start();
-    assertThat(new String(client.getInputStream().readAllBytes(), UTF_8))
-        .contains("the job called");
-    assertThat(client.waitFor()).isEqualTo(1);
-    assertThat(output).doesNotExist();
-    // The client's watchdog deletes the staging directory.
-    await().forever().until(() -> listNames(directory).size() == 2);
   }
 }

@@ -325,6 +325,51 @@ class PythonSemanticsTest extends LocalRunFixture {
     assertOnePickle("(users, Users(users))");
   }
 
+  @Test
+  void rowOfASkippedRecordDoesNotCountInTheColumnCheck() throws IOException {
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            def map(line):
+                yield line, 1 if line == "a" else None
+                if line == "bad": raise ValueError(line)
+            """);
+    writeInput("a", "bad\na\nbad\na\n");
+    assertThat(computeParts(job, "--reducers=0", "--max-bad-records=2"))
+        .containsExactly("a\t1\na\t1\n");
+    writeInput("a", "a\nbad\nshort\n");
+    assertThat(captureError(1, job, "--reducers=0", "--max-bad-records=2"))
+        .contains("must have the same columns");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "python-none-partition-fails", message = "the partition of nulls")
+  void emptyTextOfAnUntypedRowIsNoNull() throws IOException {
+    Path job = writeFile("job.py", "def map(line): yield ('', line), 1\n");
+    runJob(job, "--reducers=0", "--partition-by=column_1");
+    assertThat(output.resolve("column_1=__HIVE_DEFAULT_PARTITION__"))
+        .as("the partition of nulls")
+        .doesNotExist();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "full-disk-drops-records", message = "exit code on a full disk")
+  void fullDiskOfAChildProcessIsNoBadRecord() throws IOException {
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            import subprocess
+            def map(line):
+                subprocess.run("echo >/dev/full", shell=True, check=True)
+                yield line, 1
+            """);
+    assertThat(runJob(job, "--reducers=0", "--max-bad-records=1").exitCode())
+        .as("exit code on a full disk")
+        .isNotZero();
+  }
+
   private void assertOnePickle(String value) throws IOException {
     Path job =
         writeFile(

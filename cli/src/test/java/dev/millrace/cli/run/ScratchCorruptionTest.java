@@ -2,6 +2,7 @@ package dev.millrace.cli.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,11 +32,7 @@ class ScratchCorruptionTest extends LocalRunFixture {
   @Test
   void aChangedFileOfAnArchiveFailsTheTask() throws IOException {
     writeInput("a", "a\n");
-    Path archive = directory.resolve("rates.zip");
-    try (var zip = new ZipOutputStream(Files.newOutputStream(archive))) {
-      zip.putNextEntry(new ZipEntry("rate"));
-      zip.write('3');
-    }
+    Path archive = writeArchive();
     String mapper = "f=rates.zip/rate; touch -r $f time; printf 7 >$f; touch -r time $f; cat - $f";
     assertThat(captureError(1, "--mapper", mapper, "--archive", archive))
         .contains("rates.zip/rate", "modified");
@@ -53,5 +50,25 @@ class ScratchCorruptionTest extends LocalRunFixture {
                     file.write("x")
             """);
     assertThat(captureError(1, job, "--reducers=0")).contains("millrace_codec.py", "modified");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "corrupt-scratch-file-commits", message = "exit code for a wrong rate")
+  void aTemporaryChangeOfAnArchiveFailsTheTask() throws IOException {
+    writeInput("a", "a\n");
+    String mapper =
+        "f=rates.zip/rate; touch -r $f time; printf 7 >$f; cat - $f; printf 3 >$f; touch -r time $f";
+    assertThat(runJob("--mapper", mapper, "--archive", writeArchive()).exitCode())
+        .as("exit code for a wrong rate")
+        .isNotZero();
+  }
+
+  private Path writeArchive() throws IOException {
+    Path archive = directory.resolve("rates.zip");
+    try (var zip = new ZipOutputStream(Files.newOutputStream(archive))) {
+      zip.putNextEntry(new ZipEntry("rate"));
+      zip.write('3');
+    }
+    return archive;
   }
 }

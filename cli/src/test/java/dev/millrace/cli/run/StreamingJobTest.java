@@ -1,5 +1,6 @@
 package dev.millrace.cli.run;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.testsupport.ExpectedFailure;
@@ -178,5 +179,40 @@ class StreamingJobTest extends LocalRunFixture {
     String mapper = "sh %s && echo 'tr a-z A-Z' >%<s".formatted(program);
     Outcome outcome = runJob("--mapper", mapper, "--split-size=3");
     assertThat(outcome.exitCode()).as("exit code for results of two versions").isNotZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"head -n 1", "true"})
+  @ExpectedFailure(bug = "streaming-small-input-unread", message = "exit code for dropped lines")
+  void commandThatDropsLinesOfASmallInputFails(String mapper) throws IOException {
+    writeInput("a", "a\nb\nc\n");
+    assertThat(runJob("--mapper", mapper).exitCode()).as("exit code for dropped lines").isNotZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cat - <(exit 3)", "cat; (exit 3) & wait"})
+  @ExpectedFailure(bug = "streaming-subshell-failure-ignored", message = "exit code after a crash")
+  void failureOfASubstitutionOrBackgroundProcessFails(String mapper) throws IOException {
+    writeInput("a", "a\n");
+    assertThat(runJob("--mapper", mapper).exitCode()).as("exit code after a crash").isNotZero();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "python-none-set-order-commits", message = "hash(None) is an address")
+  void hashOfNoneIsFixedInTheInterpreterOfACommand() throws IOException {
+    writeInput("a", "a\n");
+    String script =
+        "import sys; input(); print(sys.version_info < (3, 12), hash(None) == object.__hash__(None))";
+    String row = computeParts("--mapper", "python3 -c '" + script + "'", "--reducers=0").getFirst();
+    assumeTrue(row.startsWith("True"), "Python 3.12 and later have a constant hash(None)");
+    assertThat(row.strip()).as("hash(None) is an address").endsWith("False");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "streaming-control-byte-is-unsorted", message = "is out of order")
+  void secondarySortAcceptsKeysWithBytesBelowTab() throws IOException {
+    writeInput("a", "a\t1\na\1\t2\n");
+    assertThat(computeParts("--key-fields=2", "--partition-fields=1", "--reducers=1").getFirst())
+        .hasLineCount(2);
   }
 }

@@ -12,6 +12,7 @@ import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.FileStorage;
 import dev.millrace.storage.routing.RoutingStorage;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -121,6 +122,14 @@ class StagingDirectoryTest {
                 new StorageOperation.AssembleOutput(
                     KEY, plan.getOutputUri(), plan, 0, List.of(), List.of(lost))))
         .isInstanceOf(StorageResult.RestartRequired.class);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "coordinator-before-mount-ends-jobs", message = "StorageResult.Done")
+  void deletionOfAnUnmountedDirectoryWaits() {
+    JobPlan plan = createPlan().toBuilder().setOutputMount("nfs4 at " + directory).build();
+    assertThat(runOperation(new StorageOperation.DeleteStaging(KEY, plan.getStagingUri())))
+        .isInstanceOf(StorageResult.Unavailable.class);
   }
 
   private JobPlan createPlan() {

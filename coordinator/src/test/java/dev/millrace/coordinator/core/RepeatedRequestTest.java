@@ -15,6 +15,7 @@ import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.coordinator.core.view.TokenView;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.message.OverwriteMode;
+import dev.millrace.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -176,6 +177,24 @@ class RepeatedRequestTest {
     small.submitJob(rerun);
     small.restartCoordinator();
     small.awaitCommit(rerun);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "refused-submission-runs-later", message = "the request of the last run")
+  void doesNotRunARefusedSubmissionAfterAnotherHasTakenItsId() {
+    cluster.submitJob(new ModelJob("other-0", 4, 1));
+    cluster.submitJob(new ModelJob("other-1", 4, 1));
+    assertThat(cluster.expectRejection(cluster.buildSubmission(job)))
+        .isEqualTo(RejectionReason.QUEUE_FULL);
+    cancelJob("other-0");
+    cancelJob("other-1");
+    cluster.runJob(createJob("corrected", 3));
+
+    cluster.postRequest(cluster.buildSubmission(job));
+    cluster.runJob(new ModelJob("other-2", 4, 1));
+    assertThat(cluster.getStatus(job).requestId())
+        .as("the request of the last run")
+        .isEqualTo("corrected");
   }
 
   private static ModelJob createJob(String requestId, int reducerCount) {

@@ -81,6 +81,7 @@ class Task:
         self.failure_details = ""
         self.uri = b""
         self.row_shape = None
+        self.pending_shapes = {}  # Those of the current record or key, with their frames.
         self.encode_row = None
 
     def read_frames(self):
@@ -132,8 +133,14 @@ class Task:
                 else b"None as its key or value (declare OUTPUT_COLUMNS to keep its column)"
             )
             quoted_key = repr(key)[:200].encode(errors="replace")
-            self.write_frame(b"K", [struct.pack("<q", tab_count), quoted_key, columns])
+            parts = [struct.pack("<q", tab_count), quoted_key, columns]
+            self.pending_shapes.setdefault(shape, parts)
         return (row,)
+
+    def commit_shapes(self):
+        for parts in self.pending_shapes.values():
+            self.write_frame(b"K", parts)
+        self.pending_shapes.clear()
 
     def run_phase(self, job_file, phase, has_combine, input_columns, output_columns):
         function_name = "map" if phase == "map-only" else phase
@@ -273,6 +280,8 @@ class Task:
             pending = None
             if context.pending_counts:
                 self.commit_counts()
+            if self.pending_shapes:
+                self.commit_shapes()
         self.flush_output()
 
     def defer_output(self, committed_length, pending):
@@ -287,6 +296,8 @@ class Task:
     def skip_record(self, offset, line, row, error):
         self.check_layout()
         self.context.pending_counts.clear()
+        self.pending_shapes.clear()
+        self.row_shape = None
         if is_resource_error(error):
             raise TaskFailure(f"map failed in {self.uri.decode()} at offset {offset}") from error
         if isinstance(error, UnwritableRowError):
@@ -340,6 +351,8 @@ class Task:
                         output_bytes = 0
             except Exception as error:
                 raise TaskFailure(f"{phase} failed for key {key!r:.200}") from error
+            if self.pending_shapes:
+                self.commit_shapes()
 
 
 def create_key_suffix(key):

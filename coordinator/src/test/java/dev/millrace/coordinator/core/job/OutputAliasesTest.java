@@ -2,6 +2,7 @@ package dev.millrace.coordinator.core.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class OutputAliasesTest {
@@ -13,5 +14,14 @@ class OutputAliasesTest {
                 "file:///mount/day=1/.staging",
                 "file:///data/table"))
         .contains("file:///data/table/day=1/.staging");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "hdfs-alias-overlap", message = "could not find the following")
+  void looksForAnyDirectoryInAnOutputOfAnyName() {
+    assertThat(
+            OutputAliases.listStagingAliases(
+                "file:///mount/hourly", "file:///mount/.staging", "file:///data/billing"))
+        .contains("file:///data/billing/.staging");
   }
 }
