@@ -112,7 +112,8 @@ class PipelineStagingIT {
   }
 
   /** Returns the files of the first stage in {@code changedDirectory}, shortest first. */
-  private List<Path> runFirstStage(String jobId, boolean usesLookup, Path output, String changedDirectory) throws IOException {
+  private List<Path> runFirstStage(
+      String jobId, boolean usesLookup, Path output, String changedDirectory) throws IOException {
     String lastStage =
         usesLookup ? "LookUp.class, graph.getInput()).addLookup(counts)" : "Copy.class, counts)";
     SharedCluster.getClient()
@@ -129,10 +130,9 @@ class PipelineStagingIT {
         .requireSuccess();
     Polling.waitUntil("the second stage runs", () -> Files.exists(directory.resolve("started")));
 
-    return
-        FileTrees.listFiles(output.getParent()).stream()
-            .filter(file -> file.toString().contains("/" + changedDirectory + "/"))
-            .sorted(Comparator.comparingLong(file -> file.toFile().length()))
-            .toList();
+    return FileTrees.listFiles(output.getParent()).stream()
+        .filter(file -> file.toString().contains("/" + changedDirectory + "/"))
+        .sorted(Comparator.comparingLong(file -> file.toFile().length()))
+        .toList();
   }
 }

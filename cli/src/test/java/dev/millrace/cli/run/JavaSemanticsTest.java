@@ -78,9 +78,8 @@ class JavaSemanticsTest extends LocalRunFixture {
             input,
             "--output",
             output);
-    return
-        new ProcessBuilder(command.map(Object::toString).toList())
-            .redirectErrorStream(true)
-            .start();
+    return new ProcessBuilder(command.map(Object::toString).toList())
+        .redirectErrorStream(true)
+        .start();
   }
 }

@@ -1,7 +1,7 @@
 package dev.millrace.cli.run;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
