@@ -22,12 +22,14 @@ install_traps='
 millrace_file=$PWD.failures-$$ millrace_pid= millrace_count=0 millrace_step=1 millrace_previous=
 millrace_base_trace= millrace_trace= millrace_arguments="\$? \"\${PIPESTATUS[@]}\""
 millrace_find_failure() {
-  local IFS=" " status count
+  local IFS=" " status count writer_pid
   millrace_failure=0
   [[ $1 == 0 && ${!#} == 0 ]] || return 0
   for status; do (( status == 0 || status == 141 )) || millrace_failure=$status; done
   [[ -s $millrace_file-$BASHPID ]] || return 0
-  while read -r count status; do
+  while read -r count status writer_pid; do
+    # A function that ran in this shell was not a stage of a longer pipeline.
+    [[ $writer_pid != "$BASHPID" || $# == 2 ]] || shopt -q lastpipe || continue
     (( millrace_count - count >= $# - 1 )) || millrace_failure=$status
   done <"$millrace_file-$BASHPID"
   : >|"$millrace_file-$BASHPID"
@@ -38,10 +40,12 @@ millrace_record_failure() {
   [[ ${BASH_SOURCE[1]-${BASH_SOURCE-}} == "${BASH_SOURCE-}" ]] || return "$2"
   millrace_find_failure "${@:2}"
   (( millrace_failure == 0 )) ||
-    echo "${1#* } $millrace_failure" >>"$millrace_file-${1% *}" || kill -KILL 0
+    echo "${1#* } $millrace_failure $BASHPID" >>"$millrace_file-${1% *}" || kill -KILL 0
   return "$2"
 }
 millrace_track_command() {
+  # With set -T, other functions would inherit a RETURN trap of the command.
+  [[ $millrace_previous != trap\ * || "${millrace_previous^^} " != *\ RETURN\ *([A-Z0-9\ ]) ]] || set +T
   if [[ $BASHPID != "$millrace_pid" ]]; then
     millrace_parent="$millrace_pid $millrace_count" millrace_pid=$BASHPID
     millrace_trace=$(set +x; exec 2>&1; unset BASH_XTRACEFD; PS4=+; set -x; :)

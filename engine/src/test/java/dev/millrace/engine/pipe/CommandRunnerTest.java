@@ -143,6 +143,8 @@ class CommandRunnerTest {
         "parse() { (%s | cat); }; run() { parse | sort; }; run",
         "{ %s | cat; } | cat",
         "parse() { %s | cat; }; parse",
+        "parse() { %s | cat; }; run() { parse; }; cat | run",
+        "shopt -s lastpipe; parse() { %s | cat; }; cat | parse",
         "set -eu; parse() { %s | cat; }; parse | cat"
       })
   void failureEarlyInANestedPipelineFails(String command) {
@@ -155,9 +157,13 @@ class CommandRunnerTest {
       strings = {
         "(yes 0 | head -n 1)",
         "(false | cat); echo 0",
+        "filter() { false | cat; }; filter; { echo 0; } | sort",
+        "filter() { false | cat; }; echo 0; filter; cat | cat",
         "if (false | cat); then echo 0; fi",
         "filter() { false | cat; }; filter || true; echo 0 | cat",
         "(trap 'echo $(($? - 3))' EXIT; true | true; exit 3); true",
+        "copy() { cat | cat; }; run() { trap 'echo 0' RETURN; copy; }; run",
+        "copy() { cat | cat; }; run() { trap 'echo 0' RETURN INT; (copy); }; run | cat",
         "count=$(false | wc -l) && echo $count",
         "count() { (false | wc -l); }; echo $(count)",
         "cat <(false | wc -l)",
@@ -198,6 +204,22 @@ class CommandRunnerTest {
   void failureEarlyInAPipelineInsideAConditionalStageFails() {
     assertThatThrownBy(() -> runCommand("if true; then sh -c 'cat; exit 3' | cat; fi | cat"))
         .hasMessageContaining("status 3");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "streaming-earlier-subshell-fails",
+      message = "An early stage of a pipeline")
+  void subshellBeforeAPipelineWithACompoundStageIsNotChecked() {
+    runCommand("(false | cat); { cat; } | sort");
+    assertThat(output.finished).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "streaming-subshell-failure-ignored", message = "to raise a throwable")
+  void failureEarlyInAPipelineAfterAReturnTrapFails() {
+    String command = "parse() { trap : RETURN; sh -c 'cat; exit 3' | cat; }; parse";
+    assertThatThrownBy(() -> runCommand(command)).hasMessageContaining("status 3");
   }
 
   @Test
