@@ -12,3 +12,5 @@ records are skipped. A generic record's constructor still runs once more if the 
 **Test.** `TextComparisonTest.correctJarRuns`.
 
 **Cost.** A miss inside an override that calls `toString` for another purpose is not found.
+
+**Open.** `TextComparisonTest.missInAnOverrideThatCallsToStringForAnotherPurposeFails` is expected to fail.

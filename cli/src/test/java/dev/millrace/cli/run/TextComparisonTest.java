@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.millrace.api.Text;
 import dev.millrace.cli.compile.JobCompiler;
 import dev.millrace.cli.support.Distribution;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.spi.ToolProvider;
@@ -150,6 +151,17 @@ class TextComparisonTest extends LocalRunFixture {
             && new HashSet<String>() { boolean contains(Text key) { return true; } }.contains(text)
         """;
     assertThat(computeParts(writeJob(condition), "--file", writeTable())).containsExactly("c1\n");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "text-check-fails-converting-subclass", message = "exit code after a miss")
+  void missInAnOverrideThatCallsToStringForAnotherPurposeFails() throws IOException {
+    writeInput("a", "c1\n");
+    String condition =
+        "new HashSet<>(Set.of(\"c1\")) { public boolean contains(Object key) { return !key.toString().isEmpty() && super.contains(key); } }.contains(text)";
+    assertThat(runJob(buildJar(writeJob(condition)), "--file", writeTable()).exitCode())
+        .as("exit code after a miss")
+        .isNotZero();
   }
 
   /** Builds a jar as a user's own build does, without the check of static types. */

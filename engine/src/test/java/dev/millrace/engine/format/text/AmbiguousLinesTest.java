@@ -477,6 +477,16 @@ class AmbiguousLinesTest {
         .hasMessageContaining("--header-line");
   }
 
+  @Test
+  @ExpectedFailure(bug = "plain-log-lines-joined", message = "to raise a throwable")
+  void strayQuotesAroundOneWholeLineOfALogNeedAnOption() {
+    String content = "10:00,123 INFO ok\n".repeat(5) + "WARN,\"summer\nINFO,ok\nsize 27\"\n";
+    JobTester tester = createTester(PrintLines.class, "a.log", content);
+    // The inner assertion confirms that an accepted file has its last three lines joined.
+    assertThatThrownBy(() -> assertThat(tester.runJob().getRows()).hasSize(6))
+        .hasMessageContaining("--input-format");
+  }
+
   private static JobTester createTester(
       Class<? extends Mapper<?, ?, ?>> job, String fileName, String content) {
     return new JobTester(job).addInputFile(fileName, content).setMaxBadRecords(9);
