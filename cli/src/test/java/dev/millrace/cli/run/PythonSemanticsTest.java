@@ -85,6 +85,26 @@ class PythonSemanticsTest extends LocalRunFixture {
     assertThat(computeParts(job)).singleElement().asString().endsWith("\tcomplete\n");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"re.match('.', line)", "functools.reduce(lambda tail, _: [tail], range(50000))"})
+  void keyLosesOnlyAnUnpicklableAttributeWithoutDefault(String attribute) throws IOException {
+    String source =
+        """
+        import functools, re
+        class Token(str): pass
+        def map(line):
+            token = Token(line)
+            token.offset, token.origin = 7, %s
+            yield (token, 1), 1
+        def reduce(key, values): return key[0].offset, hasattr(key[0], "origin")
+        """
+            .formatted(attribute);
+    Path job = writeFile("job.py", source + "Token.origin = None\n");
+    assertThat(captureError(1, job, "--max-bad-records=5")).contains("Cannot shuffle a key");
+    assertThat(computeParts(writeFile("job.py", source))).containsExactly("x\t1\t7\tfalse\n");
+  }
+
   @Test
   void enumKeyIsWrittenAsItsValue() throws IOException {
     Path job =

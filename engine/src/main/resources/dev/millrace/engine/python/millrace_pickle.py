@@ -10,6 +10,7 @@ import re
 # Fixed, so that the shuffled bytes do not depend on the interpreter's default. Earlier protocols
 # drop the fold of a datetime.
 PICKLE_PROTOCOL = 4
+PICKLING_ERRORS = AttributeError, pickle.PicklingError, RecursionError, TypeError
 _EMPTY_SET, _FROZENSET = pickle.EMPTY_SET + pickle.FROZENSET
 _SET_OPCODES = re.compile(b"[%c%c]%b" % (_EMPTY_SET, _FROZENSET, pickle.MEMOIZE))
 # A class, a function or an instance is pickled with STACK_GLOBAL. The alternative matches NaN.
@@ -35,7 +36,10 @@ def pickle_value(value):
 
 def pickle_key(key):
     """Also accepts a namedtuple whose class has no importable name, and any subclass's __new__."""
-    return _pickle_with(_KeyPickler, key)
+    try:
+        return _pickle_with(_KeyPickler, key)
+    except PICKLING_ERRORS:
+        return _pickle_with(_AttributeFilteringPickler, key)
 
 
 def _pickle_with(pickler_class, value):
@@ -55,6 +59,29 @@ class _KeyPickler(pickle.Pickler):
                     state = item.__reduce_ex__(PICKLE_PROTOCOL)[2]
                     return copyreg._reconstructor, (item_type, base, *base.__getnewargs__(item)), state
         return NotImplemented
+
+
+class _AttributeFilteringPickler(_KeyPickler):
+    """Omits an attribute that cannot be pickled, if reading it then raises AttributeError."""
+
+    def reducer_override(self, item):
+        reduced = super().reducer_override(item)
+        if reduced is NotImplemented or type(reduced[-1]) is not dict or hasattr(item, "__setstate__"):
+            return reduced
+        state = {
+            name: value
+            for name, value in reduced[-1].items()
+            if hasattr(type(item), name) or _is_picklable(value)
+        }
+        return (*reduced[:-1], state)
+
+
+def _is_picklable(value):
+    try:
+        _pickle_with(_KeyPickler, value)
+        return True
+    except PICKLING_ERRORS:
+        return False
 
 
 @functools.lru_cache

@@ -31,7 +31,7 @@ from millrace_context import Context, Parameters, Values
 from millrace_csv import FileLayout
 from millrace_frames import PendingFrames, ScratchFileError
 from millrace_loader import check_declarations, load_module
-from millrace_pickle import pickle_key, pickle_value
+from millrace_pickle import PICKLING_ERRORS, pickle_key, pickle_value
 
 FRAME_HEADER = struct.Struct("<cI")
 RECORD_BOUNDS = struct.Struct("<II")
@@ -359,7 +359,7 @@ def create_key_suffix(key):
     """A NormalizedKey's original follows each value, where pickle.loads ignores it."""
     try:
         return pickle_key(key) + KEY_SUFFIX_END
-    except (AttributeError, pickle.PicklingError, TypeError) as error:
+    except PICKLING_ERRORS as error:
         raise UnsupportedKeyError(
             f"{error}; define a key's class at the top level, under its own name"
         ) from error
