@@ -41,6 +41,12 @@ final class TableFormats {
 
   private static final Pattern HIVE_FILE =
       Pattern.compile("(bucket_\\d{5}|\\d{6}_\\d+(_copy_\\d+)?)(_\\d+)?(\\.\\w+)?");
+
+  /** Impala writes to Hive's tables without padding, and names its files after the query. */
+  private static final Pattern IMPALA_DIRECTORY = Pattern.compile("base_\\d+|delta_(\\d+)_\\1");
+
+  private static final Pattern IMPALA_FILE =
+      Pattern.compile("[0-9a-f]{1,16}-[0-9a-f]{1,16}_\\d+_data\\.\\d+(\\.\\w*)?");
   private static final Pattern ICEBERG_METADATA_FILE =
       Pattern.compile("(v\\d+|\\d{5}-.*|(\\d+-)?[-0-9a-f]{36})(\\.gz)?\\.metadata\\.json(\\.gz)?");
 
@@ -139,8 +145,9 @@ final class TableFormats {
   private static void checkNoHiveDirectory(StoragePath directory, String fileName)
       throws StorageException {
     String name = directory.getName();
-    if (HIVE_DIRECTORY.matcher(name).matches()
-        && (!DATED_DIRECTORY.matcher(name).matches() || HIVE_FILE.matcher(fileName).matches())) {
+    boolean isWrittenByHive = HIVE_DIRECTORY.matcher(name).matches()
+        && (!DATED_DIRECTORY.matcher(name).matches() || HIVE_FILE.matcher(fileName).matches());
+    if (isWrittenByHive || (IMPALA_DIRECTORY.matcher(name).matches() && IMPALA_FILE.matcher(fileName).matches())) {
       throw createFailure(directory.getParent().getTableRoot(), new Marker("Hive ACID", name));
     }
   }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import dev.millrace.testsupport.ExpectedFailure;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TableFormatsTest {
@@ -94,6 +95,8 @@ class TableFormatsTest {
     "Iceberg, table/metadata/00001-0b6f1c52-3c1e-4f0a-9d55-6a1f1f0f8a01.gz.metadata.json, table/000000_0",
     "Hive ACID, note, table/delta_10000001_10000001_0000/a.csv",
     "Hive ACID, note, table/base_1000000/000000_0",
+    "Hive ACID, note, table/base_2/8e4b1c523c1e4f0a-9d556a1f00000000_1804289383_data.0.parq",
+    "Hive ACID, note, table/dt=1/delta_3_3/8e4b1c523c1e4f0a-9d556a1f00000000_1804289383_data.0.txt",
     "Hive ACID, note, table/delta_1000000_1000000_0000/a.csv",
     "Hive ACID, note, table/base_20270107/bucket_00000",
     "Hive ACID, note, table/base_20270107_v0000042/a.csv",
@@ -117,6 +120,8 @@ class TableFormatsTest {
     "note, delta_2027001_2027007/a.tsv",
     "metadata/20270107-export.metadata.json, data/a",
     "note, base_07012027/a.csv",
+    "note, base_2/a.parquet",
+    "note, table/dt=1/8e4b1c523c1e4f0a-9d556a1f00000000_1804289383_data.0.parq",
     "note, delta_20270106_20270107/a.parquet",
     "note, delta_1799280000_1799366400/a.parquet",
     "metadata/campaigns.metadata.json, logs/a.parquet",
@@ -130,6 +135,15 @@ class TableFormatsTest {
     createFile(dataFile);
 
     assertThat(listFiles(dataFile)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "hive-unpadded-base-is-read", message = "Expecting code to raise a throwable")
+  void refusesUnpaddedHiveBasesWhoseFilesKeptTheirNames() throws IOException {
+    createFile("table/base_1000000/events.csv");
+    createFile("table/base_1000001/events.csv");
+
+    assertThatThrownBy(() -> listFiles("table")).hasMessageContaining("Hive ACID");
   }
 
   @Test
