@@ -246,7 +246,7 @@ final class InputLister {
       throws StorageException {
     boolean found = false;
     for (LocatedStatus entry :
-        listEntries(base, matcher, remaining.isEmpty() || Glob.isPattern(remaining.getFirst()))) {
+        listEntries(base, matcher, matcher, remaining.isEmpty() || Glob.isPattern(remaining.getFirst()))) {
       StoragePath path = entry.status().path();
       if (entry.status().isHidden() && !pattern.startsWith("_") && !pattern.startsWith(".")) {
         skippedPaths.add(path);
@@ -269,7 +269,9 @@ final class InputLister {
         Stream.concat(Stream.of(Glob.ANY_DEPTH), patterns.stream()).toList(),
         () -> {
           boolean found = addMatches(base, patterns);
-          for (LocatedStatus entry : listEntries(base, _ -> true, true)) {
+          // The kind of a vanished entry is unknown. One with a suffix is most likely an unrelated
+          // file, and if it was a directory, the next listing finds its new name.
+          for (LocatedStatus entry : listEntries(base, _ -> true, name -> !name.contains("."), true)) {
             StoragePath path = entry.status().path();
             if (entry.status().isDirectory() && entry.status().isHidden()) {
               skippedPaths.add(path);
@@ -324,7 +326,7 @@ final class InputLister {
         List.of(),
         () -> {
           boolean found = false;
-          for (LocatedStatus entry : listEntries(directory, _ -> true, true)) {
+          for (LocatedStatus entry : listEntries(directory, _ -> true, _ -> true, true)) {
             if (entry.status().isHidden()) {
               skippedPaths.add(entry.status().path());
             } else {
@@ -352,10 +354,11 @@ final class InputLister {
   /**
    * Returns the entries of {@code directory} that match {@code nameFilter}.
    *
+   * @param mayBeInput selects the names that must not vanish while the directory is read
    * @param prefetch whether to list its remote subdirectories concurrently, ahead of their visit
    */
   private List<LocatedStatus> listEntries(
-      StoragePath directory, Predicate<String> nameFilter, boolean prefetch)
+      StoragePath directory, Predicate<String> nameFilter, Predicate<String> mayBeInput, boolean prefetch)
       throws StorageException {
     addToScope(directory);
     List<LocatedStatus> listing = prefetchedListings.remove(directory);
@@ -365,16 +368,14 @@ final class InputLister {
                 directory,
                 vanishedName -> {
                   boolean isRequired =
-                      nameFilter.test(vanishedName) && !isTemporaryName(vanishedName);
+                      mayBeInput.test(vanishedName) && !isTemporaryName(vanishedName);
                   if (isRequired) {
                     directories.addVanishedPath(directory.resolve(vanishedName));
                   }
                   return isRequired;
                 })
             : listing;
-    for (LocatedStatus entry : allEntries) {
-      SwapMarker.checkEntry(storage, entry.status(), nameFilter);
-    }
+    SwapMarker.checkEntries(storage, allEntries, nameFilter);
     List<LocatedStatus> entries =
         allEntries.stream()
             .filter(entry -> nameFilter.test(entry.status().path().getName()))

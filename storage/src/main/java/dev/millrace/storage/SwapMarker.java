@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
@@ -30,17 +32,22 @@ public record SwapMarker(Storage storage, StoragePath output) {
   }
 
   /**
-   * Throws if {@code entry} marks the interrupted swap of an output that {@code nameFilter}
-   * selects.
+   * Throws if one of a directory's {@code entries} marks the interrupted swap of an output that
+   * {@code nameFilter} selects. The marker of a listed output need not be readable.
    */
-  static void checkEntry(Storage storage, FileStatus entry, Predicate<String> nameFilter)
+  static void checkEntries(Storage storage, List<LocatedStatus> entries, Predicate<String> nameFilter)
       throws StorageException {
-    List<String> names =
-        entry.path().getName().startsWith(NAME_PREFIX)
-            ? readNames(storage, entry.path())
-            : List.of();
-    if (!names.isEmpty() && nameFilter.test(names.getLast())) {
-      checkNoSwapAbove(storage, entry.path().getParent().resolve(names.getLast()));
+    List<StoragePath> paths = entries.stream().map(entry -> entry.status().path()).toList();
+    Set<StoragePath> markers =
+        new TreeSet<>(paths.stream().filter(path -> path.getName().startsWith(NAME_PREFIX)).toList());
+    if (!markers.isEmpty()) {
+      paths.forEach(path -> markers.remove(new SwapMarker(storage, path).getPath()));
+    }
+    for (StoragePath marker : markers) {
+      List<String> names = readNames(storage, marker);
+      if (!names.isEmpty() && nameFilter.test(names.getLast())) {
+        checkNoSwapAbove(storage, marker.getParent().resolve(names.getLast()));
+      }
     }
   }
 

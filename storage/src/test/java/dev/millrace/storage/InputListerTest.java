@@ -192,6 +192,31 @@ class InputListerTest {
   }
 
   @Test
+  void aRecursiveGlobLetsUnrelatedFilesVanish() throws IOException {
+    createFiles("logs/06-a.tsv");
+    List<String> requiredNames = new ArrayList<>();
+    var files = new FileStorage();
+    storage =
+        (Storage)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Storage.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("listLocated")) {
+                    @SuppressWarnings("unchecked") // The parameter isRequired.
+                    var isRequired = (Predicate<String>) arguments[1];
+                    Stream.of("06-b.tsv", "07-b.tsv.open", "archive")
+                        .filter(isRequired)
+                        .forEach(requiredNames::add);
+                  }
+                  return method.invoke(files, arguments);
+                });
+
+    assertThat(listNames("logs/**/06-*.tsv")).containsExactly("logs/06-a.tsv");
+    assertThat(requiredNames).containsOnly("06-b.tsv", "archive");
+  }
+
+  @Test
   void refusesAnInputWhoseFileEscapesEveryListing() throws IOException {
     createFiles("logs/a");
     var files = new FileStorage();
