@@ -3,6 +3,7 @@ package dev.millrace.storage;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.Map;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -113,6 +114,15 @@ public record OutputCommit(
    */
   public Outcome publishOutput(Predicate<OutputListing> isIntact, int umask)
       throws StorageException {
+    return publishOutput(isIntact, umask, Map.of());
+  }
+
+  /**
+   * Like {@link #publishOutput(Predicate, int)}, but fails rather than replace a directory whose
+   * digest is a key of {@code concurrentJobIdsByDigest}.
+   */
+  public Outcome publishOutput(Predicate<OutputListing> isIntact, int umask, Map<String, String> concurrentJobIdsByDigest)
+      throws StorageException {
     try {
       OutputListing listing = OutputListing.listOutput(storage, getSource());
       if (!isIntact.test(listing)) {
@@ -120,7 +130,7 @@ public record OutputCommit(
             "The finished files in " + getSource() + " were changed or deleted");
       }
       boolean mayOverwrite = targets.overwrite() != Overwrite.NONE;
-      if (!(mayOverwrite && tryMoveOldOutput(listing)) && umask != 0) {
+      if (!(mayOverwrite && tryMoveOldOutput(listing, concurrentJobIdsByDigest)) && umask != 0) {
         OutputPermissions.applyUmask(storage, getSource(), listing, umask);
       }
       if (umask != 0 && storage.exists(getBadRecords())) {
@@ -164,11 +174,12 @@ public record OutputCommit(
   }
 
   /** Frees the output path, and returns whether there was an old output. */
-  private boolean tryMoveOldOutput(OutputListing listing) throws StorageException {
+  private boolean tryMoveOldOutput(OutputListing listing, Map<String, String> concurrentJobIdsByDigest) throws StorageException {
     StoragePath swap = workDirectory.resolve(SWAP_NAME);
     try {
       if (storage.exists(swap)) {
         ReplacedOutput old = ReplacedOutput.listReplaceable(storage, targets.output());
+        old.checkHoldsNoConcurrentOutput(concurrentJobIdsByDigest);
         if (targets.overwrite() != Overwrite.ALL) {
           old.checkNoPartitionDropped(listing);
         }

@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 
@@ -113,10 +114,10 @@ public record OutputListing(
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }
-    files.forEach(
+    selectFiles(prefix).forEach(
         (path, entry) -> {
           FileStatus file = entry.status();
-          if (path.startsWith(prefix) && !file.isHidden()) {
+          if (!file.isHidden()) {
             String version =
                 file.fileId() + " " + file.length() + " " + file.modificationTimeNanos();
             digest.update(
@@ -124,6 +125,15 @@ public record OutputListing(
           }
         });
     return HexFormat.of().formatHex(digest.digest());
+  }
+
+  /** Returns the files whose path starts with {@code prefix}, in the order of their paths. */
+  SortedMap<String, LocatedStatus> selectFiles(String prefix) {
+    return files.tailMap(prefix).keySet().stream()
+        .filter(path -> !path.startsWith(prefix))
+        .findFirst()
+        .map(end -> files.subMap(prefix, end))
+        .orElseGet(() -> files.tailMap(prefix));
   }
 
   /** Returns the skipped records that backfills have left beside their partitions. */

@@ -7,6 +7,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.Map;
+import java.util.ArrayList;
 import org.slf4j.LoggerFactory;
 
 /** An existing output directory that {@code --overwrite} may replace. */
@@ -103,6 +105,26 @@ record ReplacedOutput(FileStatus root, OutputListing listing) {
               new FileVersion(input.fileId(), input.length(), input.modificationTimeNanos()))) {
         throw new StorageException(
             "Cannot overwrite " + root.path() + ", which holds the job's input " + input.path());
+      }
+    }
+  }
+
+  /** A digest identifies an output under every path, such as a mount of a subdirectory. */
+  void checkHoldsNoConcurrentOutput(Map<String, String> jobIdsByDigest) throws StorageException {
+    if (jobIdsByDigest.isEmpty()) {
+      return;
+    }
+    List<String> prefixes = new ArrayList<>(listing.directories().keySet());
+    prefixes.add("");
+    for (String prefix : prefixes) {
+      String jobId = jobIdsByDigest.get(listing.computeDigest(prefix));
+      // All directories without parts have the same digest.
+      if (jobId != null
+          && listing.selectFiles(prefix).values().stream()
+              .anyMatch(entry -> OutputListing.isPart(entry.status()))) {
+        throw new StorageException(
+            "Cannot overwrite %s, because %s is the output of job %s, which committed under another path after this job was submitted"
+                .formatted(root.path(), root.path().resolve(prefix), jobId));
       }
     }
   }

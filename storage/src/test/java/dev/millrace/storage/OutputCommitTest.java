@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import java.util.Map;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OutputCommitTest {
@@ -59,6 +60,32 @@ class OutputCommitTest {
 
     assertThatThrownBy(() -> OutputPathChecker.checkReplaceable(storage, getPath("output"), inputs))
         .hasMessageContaining("holds the job's input");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"output", "output/2027", "output/2027/1"})
+  void keepsTheOutputOfAConcurrentJob(String concurrentOutput) throws IOException {
+    createFiles("output", "2027/1/part-00000", "2027/10/part-00000", "2028/part-00000");
+    String digest = OutputListing.listOutput(storage, getPath(concurrentOutput)).computeDigest();
+    stageFiles("part-00000");
+    OutputCommit commit = createCommit(storage, Overwrite.ALL);
+
+    assertThatThrownBy(() -> commit.publishOutput(_ -> true, 0022, Map.of(digest, "backfill")))
+        .hasMessageContaining(concurrentOutput + " is the output of job backfill");
+    assertThat(directory.resolve("output/2027/1/part-00000")).exists();
+  }
+
+  @Test
+  void replacesAnOutputThatOnlyResemblesAConcurrentJobs() throws IOException {
+    createFiles("output", "day=1/part-00000", "day=2/_SUCCESS");
+    createFiles("other", "day=1/part-00000", "day=2/_SUCCESS");
+    OutputListing other = OutputListing.listOutput(storage, getPath("other"));
+    Map<String, String> jobIdsByDigest =
+        Map.of(other.computeDigest("day=1/"), "similar", other.computeDigest("day=2/"), "empty");
+    stageFiles("part-00000");
+
+    assertThat(createCommit(storage, Overwrite.ALL).publishOutput(_ -> true, 0022, jobIdsByDigest))
+        .isEqualTo(Outcome.PUBLISHED);
   }
 
   @Test

@@ -8,11 +8,12 @@ import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
+import java.util.Map;
 import java.util.Optional;
 
 /** Runs the {@link OutputCommit} of a decided round. */
 record OutputPublisher(Storage storage, JobPlan plan, int roundNumber, String identity) {
-  StorageResult publishOutput(String digest, long fileCount, int umask) throws StorageException {
+  StorageResult publishOutput(String digest, long fileCount, int umask, Map<String, String> concurrentJobIdsByDigest) throws StorageException {
     OutputCommit commit = createCommit(new StagingDirectory(storage, plan).getRound(roundNumber));
     try {
       return convertOutcome(
@@ -20,7 +21,7 @@ record OutputPublisher(Storage storage, JobPlan plan, int roundNumber, String id
               listing ->
                   listing.files().size() == fileCount
                       && (digest.isEmpty() || digest.equals(listing.computeDigest())),
-              umask));
+              umask, concurrentJobIdsByDigest));
     } catch (PathExistsException _) {
       return new StorageResult.OutputExists();
     }

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,14 +57,14 @@ class StagingDirectoryTest {
     String identity = staging.create(1);
     var publisher = new OutputPublisher(storage, plan, 0, identity);
     if (isPublished) {
-      publisher.publishOutput("", 0, 0);
+      publisher.publishOutput("", 0, 0, Map.of());
     }
     storage.deleteRecursively(
         isPublished ? StoragePath.parse(plan.getOutputUri()) : staging.getRound(0).getOutput());
 
     assertThat(staging.verifyState(identity))
         .isEqualTo(isPublished ? new StorageResult.CommitStarted(0) : new StorageResult.Done());
-    assertThat(publisher.publishOutput("", 0, 0))
+    assertThat(publisher.publishOutput("", 0, 0, Map.of()))
         .isEqualTo(
             isPublished ? new StorageResult.PublishedAndRemoved() : new StorageResult.Tombstoned());
   }

@@ -82,6 +82,31 @@ class CommitTest {
   }
 
   @Test
+  void anOverwriteProtectsOnlyTheCommitsAfterItsSubmission() {
+    cluster.runJob(new ModelJob("earlier", 1, 1));
+    cluster.runFor(100);
+    var overwrite = new ModelJob("overwrite", 1, 1);
+    overwrite.request.setOverwrite(OverwriteMode.OVERWRITE_ALL);
+    cluster.runJob(overwrite);
+    assertThat(listOperations(PublishOutput.class).getLast().concurrentJobIdsByDigest()).isEmpty();
+
+    cluster.storageOverride =
+        operation ->
+            operation instanceof AssembleOutput assembly && assembly.parts().size() == 3
+                ? new StorageResult.Unavailable("delayed")
+                : null;
+    job.request.setOverwrite(OverwriteMode.OVERWRITE_ALL);
+    cluster.submitJob(job);
+    cluster.runJob(new ModelJob("concurrent", 1, 1));
+    cluster.restartCoordinator();
+    cluster.storageOverride = _ -> null;
+    cluster.awaitCommit(job);
+
+    assertThat(listOperations(PublishOutput.class).getLast().concurrentJobIdsByDigest().values())
+        .containsExactly("concurrent");
+  }
+
+  @Test
   void eachStepWaitsForTheLog() {
     cluster.submitJob(job);
     stallLogFor(10_000);

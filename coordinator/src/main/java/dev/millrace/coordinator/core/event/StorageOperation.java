@@ -94,7 +94,8 @@ public sealed interface StorageOperation {
 
   /**
    * Renames the round's directory to the output if it has {@code outputDigest} or, in a log without
-   * one, {@code fileCount} files. Ends like TombstoneOutput, or as OutputExists.
+   * one, {@code fileCount} files. Ends like TombstoneOutput, or as OutputExists. It replaces no
+   * output whose digest is a key of {@code concurrentJobIdsByDigest}.
    */
   record PublishOutput(
       JobKey job,
@@ -103,7 +104,8 @@ public sealed interface StorageOperation {
       String outputIdentity,
       String outputDigest,
       long fileCount,
-      int umask)
+      int umask,
+      Map<String, String> concurrentJobIdsByDigest)
       implements StorageOperation, StagingOperation {}
 
   /**

@@ -17,6 +17,8 @@ import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.protocol.message.TaskKind;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.Map;
+import dev.millrace.coordinator.core.state.JobHistory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,7 @@ final class CommitSequence {
       "The job's commit was interrupted, and has been undone, because the restored log lacks the results to verify it; submit the job again";
 
   private final JobLedger ledger;
+  private final JobHistory history;
   private final StorageSequence storage;
   private final Outbox outbox;
   private final LogicalClock clock;
@@ -63,11 +66,13 @@ final class CommitSequence {
 
   CommitSequence(
       JobLedger ledger,
+      JobHistory history,
       StorageSequence storage,
       Outbox outbox,
       LogicalClock clock,
       Listener listener) {
     this.ledger = ledger;
+    this.history = history;
     this.storage = storage;
     this.outbox = outbox;
     this.clock = clock;
@@ -137,7 +142,8 @@ final class CommitSequence {
             ledger.getOutputIdentity(),
             ledger.getOutputDigest(),
             listener.buildTotals().getOutputFileCount(),
-            ledger.getRequest().getUmask()),
+            ledger.getRequest().getUmask(),
+            ledger.getRequest().getOverwrite() == OverwriteMode.OVERWRITE_NONE ? Map.of() : history.listConcurrentCommits(ledger.getSubmission())),
         result -> {
           if (!tryEndAsCommitted(result)) {
             tombstoneOutput(

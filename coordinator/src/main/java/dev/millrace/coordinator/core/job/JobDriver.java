@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import dev.millrace.coordinator.core.state.JobHistory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,7 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
 
   JobDriver(
       JobLedger ledger,
+      JobHistory history,
       StorageSequence storage,
       Scheduler scheduler,
       Outbox outbox,
@@ -85,7 +87,7 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
     this.clock = clock;
     this.marker = marker;
     this.endListener = endListener;
-    commit = new CommitSequence(ledger, storage, outbox, clock, this);
+    commit = new CommitSequence(ledger, history, storage, outbox, clock, this);
     verifier = new StagingVerifier(ledger, storage, clock, this::onStagingVerified);
   }
 

@@ -239,6 +239,7 @@ public final class JobRegistry implements JobDriver.EndListener {
     JobDriver driver =
         new JobDriver(
             ledger,
+            state.getHistory(),
             new StorageSequence(ledger.getRequest().getUser(), dispatcher, outbox, clock),
             scheduler,
             outbox,

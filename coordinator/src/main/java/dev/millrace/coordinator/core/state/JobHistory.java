@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import dev.millrace.protocol.log.JobSubmitted;
 import org.jspecify.annotations.Nullable;
 
 /** Ended jobs, oldest first. */
@@ -42,6 +43,27 @@ public final class JobHistory {
    */
   public @Nullable JobEnded findEarlierCommit(String jobId) {
     return earlierCommitsById.get(jobId);
+  }
+
+  /**
+   * Returns the IDs, by output digest, of the jobs that committed after {@code submission}. It
+   * omits overlapping URIs: the reservation has ordered those jobs, whatever their times say.
+   */
+  public Map<String, String> listConcurrentCommits(JobSubmitted submission) {
+    Map<String, String> jobIdsByDigest = new TreeMap<>();
+    for (Map<String, JobEnded> runsById : List.of(earlierCommitsById, jobsById)) {
+      runsById.forEach(
+          (jobId, job) -> {
+            if (job.getCommitted()
+                && job.getEndEpochMillis() > submission.getSubmitEpochMillis()
+                && !OutputReservations.isOverlapping(
+                    submission.getPlan().getOutputUri(),
+                    job.getSubmission().getPlan().getOutputUri())) {
+              jobIdsByDigest.put(job.getOutputDigest(), jobId);
+            }
+          });
+    }
+    return jobIdsByDigest;
   }
 
   /** Returns whether the job's staging directory may still exist. */

@@ -1,0 +1,19 @@
+# An overwrite deleted what another job had committed through a mount
+
+Found by a model that fixed [hdfs-alias-overlap](bug-hdfs-alias-overlap.md), and reproduced by another. While a job rebuilt a table, a
+second one committed into a bind mount of its subdirectory. The rebuild then replaced that output.
+
+**Cause.** A submission finds an alias only if the names in the two URIs suggest where to look.
+
+**Fix.** An output's digest covers inodes, lengths and times, and so is the same under every path. Before the swap, an overwrite compares
+each directory of the old output with the digests of the jobs that committed since its submission, and fails on a match.
+
+**Open.** The second submission is still accepted (`OutputAliasesTest.looksForAnyDirectoryInAnOutputOfAnyName`). Its output is still
+replaced if that job has left the bounded history, if it commits after the overwrite has begun to publish, or if a successor's clock
+dates it before the submission. Looking into every active overwrite would let one unavailable file system stop all submissions, and
+would still miss the mount of a subdirectory.
+
+**Test.** `OutputCommitTest.keepsTheOutputOfAConcurrentJob` and `CommitTest.anOverwriteProtectsOnlyTheCommitsAfterItsSubmission`.
+
+**Cost.** The rebuild fails only at its commit. It also fails if somebody moved such an output into the table. One SHA-256 for each
+directory of the old output, and no further storage call. Not timed.
