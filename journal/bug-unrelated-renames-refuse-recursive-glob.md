@@ -9,6 +9,7 @@ beside 50,000 unchanging matches. No release had this bug.
 renamed directory with a dot is missed only if it [escapes all four listings](bug-rename-during-listing.md). Java does not expose
 the entry type that `readdir` returns, so constant renames of files without a dot still refuse such a glob.
 
-**Test.** `InputListerTest.aRecursiveGlobLetsUnrelatedFilesVanish`.
+**Test.** `InputListerTest.aRecursiveGlobLetsUnrelatedFilesVanish`, and the expected failure
+`aRecursiveGlobLetsUnrelatedFilesWithoutASuffixVanish`.
 
 **Cost.** That weaker check of directories with a dot.

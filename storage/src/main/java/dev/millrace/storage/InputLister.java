@@ -246,7 +246,8 @@ final class InputLister {
       throws StorageException {
     boolean found = false;
     for (LocatedStatus entry :
-        listEntries(base, matcher, matcher, remaining.isEmpty() || Glob.isPattern(remaining.getFirst()))) {
+        listEntries(
+            base, matcher, matcher, remaining.isEmpty() || Glob.isPattern(remaining.getFirst()))) {
       StoragePath path = entry.status().path();
       if (entry.status().isHidden() && !pattern.startsWith("_") && !pattern.startsWith(".")) {
         skippedPaths.add(path);
@@ -271,7 +272,8 @@ final class InputLister {
           boolean found = addMatches(base, patterns);
           // The kind of a vanished entry is unknown. One with a suffix is most likely an unrelated
           // file, and if it was a directory, the next listing finds its new name.
-          for (LocatedStatus entry : listEntries(base, _ -> true, name -> !name.contains("."), true)) {
+          for (LocatedStatus entry :
+              listEntries(base, _ -> true, name -> !name.contains("."), true)) {
             StoragePath path = entry.status().path();
             if (entry.status().isDirectory() && entry.status().isHidden()) {
               skippedPaths.add(path);
@@ -358,7 +360,10 @@ final class InputLister {
    * @param prefetch whether to list its remote subdirectories concurrently, ahead of their visit
    */
   private List<LocatedStatus> listEntries(
-      StoragePath directory, Predicate<String> nameFilter, Predicate<String> mayBeInput, boolean prefetch)
+      StoragePath directory,
+      Predicate<String> nameFilter,
+      Predicate<String> mayBeInput,
+      boolean prefetch)
       throws StorageException {
     addToScope(directory);
     List<LocatedStatus> listing = prefetchedListings.remove(directory);

@@ -1,9 +1,9 @@
 package dev.millrace.storage;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.Map;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -121,7 +121,8 @@ public record OutputCommit(
    * Like {@link #publishOutput(Predicate, int)}, but fails rather than replace a directory whose
    * digest is a key of {@code concurrentJobIdsByDigest}.
    */
-  public Outcome publishOutput(Predicate<OutputListing> isIntact, int umask, Map<String, String> concurrentJobIdsByDigest)
+  public Outcome publishOutput(
+      Predicate<OutputListing> isIntact, int umask, Map<String, String> concurrentJobIdsByDigest)
       throws StorageException {
     try {
       OutputListing listing = OutputListing.listOutput(storage, getSource());
@@ -174,7 +175,8 @@ public record OutputCommit(
   }
 
   /** Frees the output path, and returns whether there was an old output. */
-  private boolean tryMoveOldOutput(OutputListing listing, Map<String, String> concurrentJobIdsByDigest) throws StorageException {
+  private boolean tryMoveOldOutput(
+      OutputListing listing, Map<String, String> concurrentJobIdsByDigest) throws StorageException {
     StoragePath swap = workDirectory.resolve(SWAP_NAME);
     try {
       if (storage.exists(swap)) {

@@ -114,16 +114,17 @@ public record OutputListing(
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }
-    selectFiles(prefix).forEach(
-        (path, entry) -> {
-          FileStatus file = entry.status();
-          if (!file.isHidden()) {
-            String version =
-                file.fileId() + " " + file.length() + " " + file.modificationTimeNanos();
-            digest.update(
-                (path.substring(prefix.length()) + "\0" + version + "\0").getBytes(UTF_8));
-          }
-        });
+    selectFiles(prefix)
+        .forEach(
+            (path, entry) -> {
+              FileStatus file = entry.status();
+              if (!file.isHidden()) {
+                String version =
+                    file.fileId() + " " + file.length() + " " + file.modificationTimeNanos();
+                digest.update(
+                    (path.substring(prefix.length()) + "\0" + version + "\0").getBytes(UTF_8));
+              }
+            });
     return HexFormat.of().formatHex(digest.digest());
   }
 

@@ -1,14 +1,14 @@
 package dev.millrace.storage;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
-import java.util.Map;
-import java.util.ArrayList;
 import org.slf4j.LoggerFactory;
 
 /** An existing output directory that {@code --overwrite} may replace. */

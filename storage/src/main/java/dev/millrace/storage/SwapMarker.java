@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Predicate;
 
 /**
@@ -35,11 +35,13 @@ public record SwapMarker(Storage storage, StoragePath output) {
    * Throws if one of a directory's {@code entries} marks the interrupted swap of an output that
    * {@code nameFilter} selects. The marker of a listed output need not be readable.
    */
-  static void checkEntries(Storage storage, List<LocatedStatus> entries, Predicate<String> nameFilter)
+  static void checkEntries(
+      Storage storage, List<LocatedStatus> entries, Predicate<String> nameFilter)
       throws StorageException {
     List<StoragePath> paths = entries.stream().map(entry -> entry.status().path()).toList();
     Set<StoragePath> markers =
-        new TreeSet<>(paths.stream().filter(path -> path.getName().startsWith(NAME_PREFIX)).toList());
+        new TreeSet<>(
+            paths.stream().filter(path -> path.getName().startsWith(NAME_PREFIX)).toList());
     if (!markers.isEmpty()) {
       paths.forEach(path -> markers.remove(new SwapMarker(storage, path).getPath()));
     }

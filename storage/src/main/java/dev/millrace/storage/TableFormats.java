@@ -145,9 +145,11 @@ final class TableFormats {
   private static void checkNoHiveDirectory(StoragePath directory, String fileName)
       throws StorageException {
     String name = directory.getName();
-    boolean isWrittenByHive = HIVE_DIRECTORY.matcher(name).matches()
-        && (!DATED_DIRECTORY.matcher(name).matches() || HIVE_FILE.matcher(fileName).matches());
-    if (isWrittenByHive || (IMPALA_DIRECTORY.matcher(name).matches() && IMPALA_FILE.matcher(fileName).matches())) {
+    boolean isWrittenByHive =
+        HIVE_DIRECTORY.matcher(name).matches()
+            && (!DATED_DIRECTORY.matcher(name).matches() || HIVE_FILE.matcher(fileName).matches());
+    if (isWrittenByHive
+        || (IMPALA_DIRECTORY.matcher(name).matches() && IMPALA_FILE.matcher(fileName).matches())) {
       throw createFailure(directory.getParent().getTableRoot(), new Marker("Hive ACID", name));
     }
   }

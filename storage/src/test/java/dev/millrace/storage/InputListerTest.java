@@ -194,26 +194,25 @@ class InputListerTest {
   @Test
   void aRecursiveGlobLetsUnrelatedFilesVanish() throws IOException {
     createFiles("logs/06-a.tsv");
-    List<String> requiredNames = new ArrayList<>();
-    var files = new FileStorage();
-    storage =
-        (Storage)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {Storage.class},
-                (_, method, arguments) -> {
-                  if (method.getName().equals("listLocated")) {
-                    @SuppressWarnings("unchecked") // The parameter isRequired.
-                    var isRequired = (Predicate<String>) arguments[1];
-                    Stream.of("06-b.tsv", "07-b.tsv.open", "archive")
-                        .filter(isRequired)
-                        .forEach(requiredNames::add);
-                  }
-                  return method.invoke(files, arguments);
-                });
+    reportVanishedName("07-b.tsv.open");
+    assertThat(listNames("logs/**/06-*.tsv")).containsExactly("logs/06-a.tsv");
+
+    for (String name : List.of("06-b.tsv", "archive")) {
+      reportVanishedName(name);
+      assertThatThrownBy(() -> listNames("logs/**/06-*.tsv"))
+          .hasMessageContaining(name + " was renamed or deleted");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "unrelated-renames-refuse-recursive-glob",
+      message = "spool-7 was renamed or deleted")
+  void aRecursiveGlobLetsUnrelatedFilesWithoutASuffixVanish() throws IOException {
+    createFiles("logs/06-a.tsv");
+    reportVanishedName("spool-7");
 
     assertThat(listNames("logs/**/06-*.tsv")).containsExactly("logs/06-a.tsv");
-    assertThat(requiredNames).containsOnly("06-b.tsv", "archive");
   }
 
   @Test
@@ -251,6 +250,25 @@ class InputListerTest {
     // The inner assertion confirms that an accepted listing lacks the file.
     assertThatThrownBy(() -> assertThat(listNames("logs")).containsExactly("logs/archive/a"))
         .isInstanceOf(StorageException.class);
+  }
+
+  /** Makes an entry called {@code name} vanish from {@code logs} during every listing. */
+  private void reportVanishedName(String name) {
+    var files = new FileStorage();
+    storage =
+        (Storage)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Storage.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("listLocated")) {
+                    Files.delete(Files.createFile(directory.resolve("logs").resolve(name)));
+                    @SuppressWarnings("unchecked") // The parameter isRequired.
+                    var isRequired = (Predicate<String>) arguments[1];
+                    boolean _ = isRequired.test(name);
+                  }
+                  return method.invoke(files, arguments);
+                });
   }
 
   private void runAfterEachListing(String directoryName, Executable action) {

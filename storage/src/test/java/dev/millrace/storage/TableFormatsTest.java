@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.storage.file.FileStorage;
 import dev.millrace.storage.routing.RoutingStorage;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import dev.millrace.testsupport.ExpectedFailure;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TableFormatsTest {
@@ -138,7 +138,9 @@ class TableFormatsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "hive-unpadded-base-is-read", message = "Expecting code to raise a throwable")
+  @ExpectedFailure(
+      bug = "hive-unpadded-base-is-read",
+      message = "Expecting code to raise a throwable")
   void refusesUnpaddedHiveBasesWhoseFilesKeptTheirNames() throws IOException {
     createFile("table/base_1000000/events.csv");
     createFile("table/base_1000001/events.csv");

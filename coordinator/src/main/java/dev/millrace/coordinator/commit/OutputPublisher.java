@@ -13,7 +13,9 @@ import java.util.Optional;
 
 /** Runs the {@link OutputCommit} of a decided round. */
 record OutputPublisher(Storage storage, JobPlan plan, int roundNumber, String identity) {
-  StorageResult publishOutput(String digest, long fileCount, int umask, Map<String, String> concurrentJobIdsByDigest) throws StorageException {
+  StorageResult publishOutput(
+      String digest, long fileCount, int umask, Map<String, String> concurrentJobIdsByDigest)
+      throws StorageException {
     OutputCommit commit = createCommit(new StagingDirectory(storage, plan).getRound(roundNumber));
     try {
       return convertOutcome(
@@ -21,7 +23,8 @@ record OutputPublisher(Storage storage, JobPlan plan, int roundNumber, String id
               listing ->
                   listing.files().size() == fileCount
                       && (digest.isEmpty() || digest.equals(listing.computeDigest())),
-              umask, concurrentJobIdsByDigest));
+              umask,
+              concurrentJobIdsByDigest));
     } catch (PathExistsException _) {
       return new StorageResult.OutputExists();
     }

@@ -108,7 +108,11 @@ public final class StorageOperationRunner {
         case StorageOperation.PlanNextStage next -> planner.planNextStage(next);
         case StorageOperation.PublishOutput publish ->
             new OutputPublisher(storage, publish.plan(), publish.round(), publish.outputIdentity())
-                .publishOutput(publish.outputDigest(), publish.fileCount(), publish.umask(), publish.concurrentJobIdsByDigest());
+                .publishOutput(
+                    publish.outputDigest(),
+                    publish.fileCount(),
+                    publish.umask(),
+                    publish.concurrentJobIdsByDigest());
         case StorageOperation.TombstoneOutput tombstone ->
             new OutputPublisher(
                     storage, tombstone.plan(), tombstone.round(), tombstone.outputIdentity())

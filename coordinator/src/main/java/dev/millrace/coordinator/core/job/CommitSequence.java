@@ -2,6 +2,7 @@ package dev.millrace.coordinator.core.job;
 
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
+import dev.millrace.coordinator.core.state.JobHistory;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
@@ -16,9 +17,8 @@ import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.protocol.message.TaskKind;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.Map;
-import dev.millrace.coordinator.core.state.JobHistory;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,7 +143,9 @@ final class CommitSequence {
             ledger.getOutputDigest(),
             listener.buildTotals().getOutputFileCount(),
             ledger.getRequest().getUmask(),
-            ledger.getRequest().getOverwrite() == OverwriteMode.OVERWRITE_NONE ? Map.of() : history.listConcurrentCommits(ledger.getSubmission())),
+            ledger.getRequest().getOverwrite() == OverwriteMode.OVERWRITE_NONE
+                ? Map.of()
+                : history.listConcurrentCommits(ledger.getSubmission())),
         result -> {
           if (!tryEndAsCommitted(result)) {
             tombstoneOutput(

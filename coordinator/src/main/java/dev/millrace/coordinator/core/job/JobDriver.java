@@ -6,6 +6,7 @@ import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.coordinator.core.graph.JobListener;
 import dev.millrace.coordinator.core.scheduling.Scheduler;
+import dev.millrace.coordinator.core.state.JobHistory;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.JobMarker;
 import dev.millrace.coordinator.core.state.LogicalClock;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
-import dev.millrace.coordinator.core.state.JobHistory;
 import org.jspecify.annotations.Nullable;
 
 /**

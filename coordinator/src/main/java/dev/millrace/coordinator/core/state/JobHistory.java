@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobEvicted;
+import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.ReportTrimmed;
 import dev.millrace.protocol.log.StagingDeleted;
@@ -15,7 +16,6 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
-import dev.millrace.protocol.log.JobSubmitted;
 import org.jspecify.annotations.Nullable;
 
 /** Ended jobs, oldest first. */
