@@ -16,6 +16,7 @@ A linked file says whether its bug is fixed.
 | A quoted CR becomes LF | [quoted-cr-becomes-lf](bug-quoted-cr-becomes-lf.md) |
 | `Campaign;Cost, EUR` is split at the comma | [semicolon-header-with-comma](bug-semicolon-header-with-comma.md) |
 | Titles above one column, and bars beside commas, are misread | [title-above-one-column](bug-title-above-one-column.md), [headerless-bars-split-at-commas](bug-headerless-bars-split-at-commas.md) |
+| A Hive ACID table with only unpadded bases is not recognized | [hive-unpadded-base-is-read](bug-hive-unpadded-base-is-read.md), on an imitated layout |
 | A backfill puts TSV into a Parquet table | [backfill-changes-table-format](bug-backfill-changes-table-format.md) |
 | Python's `decimal(4, 2)` accepts 12345.005 in CSV | [python-decimal-digits-unchecked-in-text](bug-python-decimal-digits-unchecked-in-text.md) |
 | A combiner's scratch file has no checksum | [corrupt-scratch-file-commits](bug-corrupt-scratch-file-commits.md) |
@@ -34,7 +35,7 @@ A linked file says whether its bug is fixed.
 | A refused submission's duplicate is accepted | [refused-submission-runs-later](bug-refused-submission-runs-later.md), in that model |
 | A stage file is corrupt under unchanged metadata | [pipeline-fails-on-lost-stage-file](bug-pipeline-fails-on-lost-stage-file.md) |
 | A leader without a mount leaves a staging directory | [coordinator-before-mount-ends-jobs](bug-coordinator-before-mount-ends-jobs.md), in a unit test |
-| A moving file escapes every listing; an overlap through a mount is not looked for | [rename-during-listing](bug-rename-during-listing.md), [hdfs-alias-overlap](bug-hdfs-alias-overlap.md), in unit tests |
+| A moving file escapes every listing; an overlap through a mount is not looked for | [rename-during-listing](bug-rename-during-listing.md), in a unit test; [alias-with-other-name-loses-output](bug-alias-with-other-name-loses-output.md) |
 | A lasting fault without an errno looks like a bad record | [full-disk-drops-records](bug-full-disk-drops-records.md) |
 | `--sort` ignores a field beyond `--key-fields` | [cli-sort-field-outside-key](bug-cli-sort-field-outside-key.md) |
 | A failure in `command &` or `<(command)` is ignored | [streaming-subshell-failure-ignored](bug-streaming-subshell-failure-ignored.md) |
@@ -42,7 +43,7 @@ A linked file says whether its bug is fixed.
 | A skipped Python record's rows count in the column check | [python-skipped-row-fails-column-check](bug-python-skipped-row-fails-column-check.md) |
 | `Runtime.halt(0)` by reflection or in `define` | [exit-in-job-reports-success](bug-exit-in-job-reports-success.md) |
 | `hash(None)` varies in a streaming job's own Python | [python-none-set-order-commits](bug-python-none-set-order-commits.md) |
-| The `Text` check misses a subclass of `LinkedList` | [text-misses-string-in-map-subclass](bug-text-misses-string-in-map-subclass.md) |
+| The `Text` check misses a subclass of `LinkedList`, and an override that calls `toString` | [text-check-fails-converting-subclass](bug-text-check-fails-converting-subclass.md), [text-misses-string-in-map-subclass](bug-text-misses-string-in-map-subclass.md) |
 
 Three more have the cause of a fixed bug, and were not run by themselves: two splits read one record after NULs ([csv-hole-at-split](bug-csv-hole-at-split.md)), an old leader's late
 `StartAttempt` fills a slot ([deposed-leader-deletes-output](bug-deposed-leader-deletes-output.md)), and a group that reaches the scratch limit hangs ([repeated-reducer-hangs](bug-repeated-reducer-hangs.md)).
@@ -63,7 +64,7 @@ Three more have the cause of a fixed bug, and were not run by themselves: two sp
 
 ## Not tried
 
-Some have a judgment from reading the code, which is no test.
+Some have a judgment from reading the code, which is no test. A few were seen once, and not repeated.
 
 **Loss, wrong answer or leak**
 
@@ -71,13 +72,13 @@ Some have a judgment from reading the code, which is no test.
 - A deposed leader that fails a job for lack of space deletes attempt files without a write to the log.
 - After a restore, a permanent error while the staging directory is verified reports a committed job as failed.
 - A job that 0.3.0 accepted has no record of its mount, so a leader without that mount still ends it as `UNKNOWN`.
-- A worker confirms its own skipped records right after a failover.
+- A worker confirms its own skipped records right after a failover, or once the others have been absent for 120 s or keep failing the task.
+- An overwrite replaces a concurrent job's output behind a Router, or after a successor's clock has misdated it.
 - No checksum covers the fold of merged aggregates.
 - CSV that 0.2.0 wrote reads differently in [two cases](text-contract.md).
 - A backfill's format is [not checked](bug-backfill-changes-table-format.md) over the HTTP API, or by a client that cannot read the table.
-- The `Text` check omits a [very large method](bug-large-method-verify-error.md), and an [override that calls `toString`](bug-text-check-fails-converting-subclass.md).
+- The `Text` check omits a [very large method](bug-large-method-verify-error.md).
 - `hash(None)` varies in a Python job whose interpreter lacks `ctypes`.
-- A Hive ACID table is [not recognized](bug-plain-directory-refused-as-table.md) if it has only bases with large write IDs, and none of Hive's file names.
 - A coordinator deletes foreign files in its `task-logs` directory.
 - Queued jobs run as the nodes' user once isolation is turned off.
 - Delegation tokens are never cancelled.
@@ -95,6 +96,8 @@ Some have a judgment from reading the code, which is no test.
 - The HDFS writer reads acknowledgements only at a sync. By reading, the socket's buffers take hours to fill.
 - A slow disk probe makes failures of user code free. By reading, that ends after 50 faults and 30 minutes.
 - On HDFS, an overwrite leaves another user's files of a [sticky directory](bug-sticky-output-leaves-staging.md) in staging.
+- `cluster stop --delete` refuses a cluster that never started for a malformed `coordinator.state-uri`. Seen once.
+- In a streaming command with nested pipelines, `set -x`, `set -a` and `readonly count` affect the engine's own functions and variables. Seen once.
 - The job page polls a reply of 256 MB for 1,000,000 maps.
 - `--sequential` opens all of its sorted runs at once, and a Parquet row group takes up to 64 MiB at any task memory.
 - `FailoverGrace` bypasses the limits on extra work.
