@@ -2,6 +2,7 @@ package dev.millrace.coordinator.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.model.ModelWorker;
@@ -87,6 +88,28 @@ class SkippedRecordsTest {
     cluster.submitJob(billing);
     submitJob((_, _) -> 1);
     assertThat(cluster.awaitCommit(job).counters()).containsEntry("mapped", 12 * 99L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  @ExpectedFailure(bug = "drained-restart-confirms-own-skips", message = "\"mapped\"=1140L")
+  void waitsForAHealthyWorkerThatRestartsAfterADrainOrDuringAFailover(boolean drains) {
+    cluster.workers.get(1).killProcess();
+    cluster.runFor(130_000);
+    ModelWorker healthy = cluster.workers.getLast();
+    if (drains) {
+      cluster.sendRequest(new Request.DrainWorker(ModelCluster.ADMINISTRATOR, healthy.id, true));
+    }
+    healthy.killProcess();
+    if (!drains) {
+      cluster.restartCoordinator();
+    }
+    submitJob((workerId, _) -> workerId.equals("worker-0") ? 5 : 0);
+    cluster.runFor(100_000);
+
+    healthy.restartProcess(true);
+
+    assertThat(cluster.awaitCommit(job).counters()).containsEntry("mapped", 12 * 100L);
   }
 
   @Test

@@ -293,7 +293,8 @@ final class LayoutDetector {
     List<SampleRow> titleRows = title.parseRows(0, delimiter, quoting, width, Integer.MAX_VALUE);
     if (!isDirective(start) && options.findValue(InputOption.HEADER_LINE).isEmpty()) {
       checkTitle(titleRows, start, header, types);
-      boolean hasExactName = options.fields().stream().anyMatch(field -> header.values.contains(field.name()));
+      boolean hasExactName =
+          options.fields().stream().anyMatch(field -> header.values.contains(field.name()));
       if (width == 1 && !options.isVerbatim() && !hasExactName) {
         checkSingleColumnHeader(header, rows);
       }
