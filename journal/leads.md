@@ -72,7 +72,7 @@ Some have a judgment from reading the code, which is no test. A few were seen on
 - A deposed leader that fails a job for lack of space deletes attempt files without a write to the log.
 - After a restore, a permanent error while the staging directory is verified reports a committed job as failed.
 - A job that 0.3.0 accepted has no record of its mount, so a leader without that mount still ends it as `UNKNOWN`.
-- A worker confirms its own skipped records right after a failover, or once the others have been absent for 120 s or keep failing the task.
+- A worker confirms its own skipped records once the others keep failing the task. After a drain or a failover this was [reproduced](bug-drained-restart-confirms-own-skips.md).
 - An overwrite replaces a concurrent job's output behind a Router, or after a successor's clock has misdated it.
 - No checksum covers the fold of merged aggregates.
 - CSV that 0.2.0 wrote reads differently in [two cases](text-contract.md).

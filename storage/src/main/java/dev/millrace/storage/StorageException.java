@@ -8,12 +8,25 @@ import org.jspecify.annotations.Nullable;
  * only after a {@link StorageUnavailableException}.
  */
 public class StorageException extends IOException {
+  private boolean isPermissionDenied;
+
   public StorageException(String message) {
     super(message);
   }
 
   public StorageException(String message, @Nullable Throwable cause) {
     super(message, cause);
+  }
+
+  /** Creates the error for a denied permission, which says nothing about the state of the file. */
+  public static StorageException createPermissionError(String message, Throwable cause) {
+    var error = new StorageException(message, cause);
+    error.isPermissionDenied = true;
+    return error;
+  }
+
+  public boolean isPermissionDenied() {
+    return isPermissionDenied;
   }
 
   /** Narrows an exception that a stream over {@code path} declared as an {@link IOException}. */

@@ -111,6 +111,22 @@ class PipelineStagingIT {
     assertThat(SharedCluster.readRows(output.resolve("last/key=a"))).containsExactly("2");
   }
 
+  @Test
+  @ExpectedFailure(bug = "corrupt-stage-rows-commit", message = "the committed rows")
+  void recomputesRowsThatAreCorruptUnderUnchangedMetadata() throws IOException {
+    Path output = directory.resolve("parent/output");
+    Path file = runFirstStage("stages-corrupt-rows", false, output, "rows").getLast();
+    var modificationTime = Files.getLastModifiedTime(file);
+    Files.setLastModifiedTime(
+        Files.writeString(file, Files.readString(file).replace('2', '3')), modificationTime);
+    Files.createFile(directory.resolve("gate"));
+
+    SharedCluster.getClient().runCommand("wait", "stages-corrupt-rows").requireSuccess();
+    assertThat(SharedCluster.readRows(output.resolve("counts/key=a")))
+        .as("the committed rows")
+        .containsExactly("2");
+  }
+
   /** Returns the files of the first stage in {@code changedDirectory}, shortest first. */
   private List<Path> runFirstStage(
       String jobId, boolean usesLookup, Path output, String changedDirectory) throws IOException {

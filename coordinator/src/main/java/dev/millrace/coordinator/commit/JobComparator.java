@@ -16,6 +16,7 @@ import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import java.security.MessageDigest;
 import java.util.Optional;
+import java.util.Set;
 
 /** Compares storage with the record of a job whose submission has been repeated. */
 record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
@@ -86,9 +87,9 @@ record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
       throws StorageException {
     Optional<PipelinePlanner> planner = PipelinePlanner.forRequest(storage, request);
     return planner.isEmpty()
-        || new NamedInputComparator(request, job.getSubmission().getPlan().getPipeline(), manifest)
+        || new NamedInputComparator(storage, request, job.getSubmission().getPlan(), manifest)
             .areUnchanged(
                 planner.get().pinNamedInputs(manifest, input -> pinInputs(storage, input, scope)),
-                /* hasNewFiles= */ false);
+                /* namesWithNewFiles= */ Set.of());
   }
 }

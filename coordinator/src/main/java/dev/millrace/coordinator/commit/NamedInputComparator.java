@@ -1,11 +1,18 @@
 package dev.millrace.coordinator.commit;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.millrace.protocol.log.FinishedStage;
+import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.log.PipelinePlan;
 import dev.millrace.protocol.message.InputRange;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
 import dev.millrace.storage.pipeline.PipelineGraph;
+import dev.millrace.storage.pipeline.StageLayout;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,16 +21,20 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Compares each input of a pipeline with what {@code pipeline} pinned for it. The union of their
- * files is known to be unchanged, but a link can still give one input the files of another.
+ * Compares each input of a pipeline with what {@code plan} pinned for it. The union of their files
+ * is known to be unchanged, but a link can still give one input the files of another.
  */
-record NamedInputComparator(JobRequest request, PipelinePlan pipeline, InputManifest union) {
+record NamedInputComparator(
+    Storage storage, JobRequest request, JobPlan plan, InputManifest union) {
   /**
    * Returns whether all {@code inputs} are known to be unchanged.
    *
-   * @param hasNewFiles whether files outside {@code union} were left out of {@code inputs}
+   * @param namesWithNewFiles the {@code inputs} from which files outside {@code union} were left
+   *     out
    */
-  boolean areUnchanged(Map<String, InputManifest> inputs, boolean hasNewFiles) {
+  boolean areUnchanged(Map<String, InputManifest> inputs, Set<String> namesWithNewFiles)
+      throws StorageException {
+    PipelinePlan pipeline = plan.getPipeline();
     if (pipeline.getInputDigestsCount() > 0) {
       return inputs.entrySet().stream()
           .allMatch(
@@ -33,27 +44,80 @@ record NamedInputComparator(JobRequest request, PipelinePlan pipeline, InputMani
     }
     // Before version 5 of the log, only the path under which the union lists a file is pinned.
     Set<InputFile> pinnedFiles = new HashSet<>(union.files());
-    return inputs.size() == 1
-        || inputs.entrySet().stream()
-            .allMatch(
-                input ->
-                    pinnedFiles.containsAll(input.getValue().files())
-                        && findPinnedBytes(input.getKey())
-                            .map(bytes -> bytes == input.getValue().getTotalBytes())
-                            .orElse(!hasNewFiles));
+    if (inputs.size() == 1) {
+      return true;
+    }
+    for (Map.Entry<String, InputManifest> input : inputs.entrySet()) {
+      Optional<Long> pinnedBytes = findPinnedBytes(input.getKey());
+      boolean hasSameSize =
+          pinnedBytes.isPresent()
+              ? pinnedBytes.get() == input.getValue().getTotalBytes()
+              : !namesWithNewFiles.contains(input.getKey())
+                  || matchesPlannedStage(input.getKey(), inputs);
+      if (!hasSameSize || !pinnedFiles.containsAll(input.getValue().files())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether a finished or running stage that reads input {@code name} was planned with the
+   * total size of its sources.
+   */
+  private boolean matchesPlannedStage(String name, Map<String, InputManifest> inputs)
+      throws StorageException {
+    List<PipelineGraph.Stage> stages = listStages();
+    PipelinePlan pipeline = plan.getPipeline();
+    for (int index = 0;
+        index < stages.size() && index <= pipeline.getFinishedStagesCount();
+        index++) {
+      List<PipelineGraph.Source> sources = stages.get(index).sources();
+      if (sources.contains(new PipelineGraph.Source(false, name))) {
+        long totalBytes = 0;
+        for (PipelineGraph.Source source : sources) {
+          totalBytes +=
+              source.isStage()
+                  ? countResultBytes(source.name())
+                  : requireNonNull(inputs.get(source.name())).getTotalBytes();
+        }
+        return totalBytes
+            == (index == pipeline.getFinishedStagesCount()
+                ? countSplitBytes(plan)
+                : pipeline.getFinishedStages(index).getTotals().getPlannedInputBytes());
+      }
+    }
+    return false;
+  }
+
+  private static long countSplitBytes(JobPlan plan) {
+    return plan.getSplitsList().stream()
+        .flatMap(split -> split.getRangesList().stream())
+        .mapToLong(InputRange::getLength)
+        .sum();
+  }
+
+  private long countResultBytes(String stageName) throws StorageException {
+    PipelinePlan pipeline = plan.getPipeline();
+    FinishedStage stage =
+        pipeline.getFinishedStages(pipeline.getStageNamesList().indexOf(stageName));
+    return StageLayout.Result.pinResult(
+            storage, PipelineStaging.getRound(stage).getOutput(), stage.getRecordFileCount())
+        .pinFiles(storage)
+        .getTotalBytes();
+  }
+
+  private List<PipelineGraph.Stage> listStages() {
+    return PipelineGraph.fromSettings(request.getProgram().getSettingsMap()).orElseThrow().stages();
   }
 
   private Optional<Long> findPinnedBytes(String name) {
+    PipelinePlan pipeline = plan.getPipeline();
     var source = new PipelineGraph.Source(false, name);
     if (pipeline.containsSources(source.toString())) {
-      return Optional.of(
-          pipeline.getSourcesOrThrow(source.toString()).getSplitsList().stream()
-              .flatMap(split -> split.getRangesList().stream())
-              .mapToLong(InputRange::getLength)
-              .sum());
+      return Optional.of(countSplitBytes(pipeline.getSourcesOrThrow(source.toString())));
     }
-    List<PipelineGraph.Stage> stages =
-        PipelineGraph.fromSettings(request.getProgram().getSettingsMap()).orElseThrow().stages();
+    List<PipelineGraph.Stage> stages = listStages();
     return IntStream.range(0, pipeline.getFinishedStagesCount())
         .filter(index -> stages.get(index).sources().equals(List.of(source)))
         .mapToObj(index -> pipeline.getFinishedStages(index).getTotals().getPlannedInputBytes())

@@ -82,6 +82,7 @@ record OutputComparator(Storage storage, JobEnded job, StoragePath output) {
     if (job.getTotals().getOutputBytes() > MAX_READ_BYTES) {
       return Difference.UNVERIFIABLE;
     }
+
     var isChanged = new AtomicBoolean();
     try {
       ConcurrentCalls.runForEach(
@@ -96,9 +97,11 @@ record OutputComparator(Storage storage, JobEnded job, StoragePath output) {
           });
     } catch (StorageUnavailableException e) {
       throw e;
-    } catch (
-        StorageException _) { // Without isolation, only the tasks' user may be able to read it.
-      return isChanged.get() ? Difference.OUTPUT_CHANGED : Difference.UNVERIFIABLE;
+    } catch (StorageException e) {
+      // Without isolation, only the tasks' user may be permitted to read it.
+      return e.isPermissionDenied() && !isChanged.get()
+          ? Difference.UNVERIFIABLE
+          : Difference.OUTPUT_CHANGED;
     }
     return isChanged.get() ? Difference.OUTPUT_CHANGED : Difference.NONE;
   }

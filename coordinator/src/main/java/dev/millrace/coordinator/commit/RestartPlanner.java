@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,26 +37,30 @@ record RestartPlanner(Storage storage, StorageOperation.PlanRestart operation, L
     Set<InputFile> pinnedFiles = new HashSet<>(manifest.files());
     PipelinePlanner planner =
         PipelinePlanner.forRequest(storage, operation.request()).orElseThrow();
-    Set<String> listedVersions = new HashSet<>();
-    Map<String, InputManifest> inputs =
-        planner.pinNamedInputs(
-            manifest,
-            input -> {
-              InputManifest listed = JobComparator.pinInputs(storage, input, scope);
-              listedVersions.addAll(listVersions(listed.files().stream()));
+    Map<String, InputManifest> inputs = new TreeMap<>();
+    Set<String> namesWithNewFiles = new HashSet<>();
+    planner
+        .pinNamedInputs(manifest, input -> JobComparator.pinInputs(storage, input, scope))
+        .forEach(
+            (name, listed) -> {
+              if (!versions.containsAll(listVersions(listed.files().stream()))) {
+                namesWithNewFiles.add(name);
+              }
               // Another path of a file that this input has under its pinned path is a new hard
               // link.
               Set<String> foundVersions =
                   listVersions(listed.files().stream().filter(pinnedFiles::contains));
-              return selectFiles(
-                  listed,
-                  file ->
-                      pinnedFiles.contains(file)
-                          || (versions.contains(formatVersion(file))
-                              && !foundVersions.contains(formatVersion(file))));
+              inputs.put(
+                  name,
+                  selectFiles(
+                      listed,
+                      file ->
+                          pinnedFiles.contains(file)
+                              || (versions.contains(formatVersion(file))
+                                  && !foundVersions.contains(formatVersion(file)))));
             });
-    if (!new NamedInputComparator(operation.request(), plan.getPipeline(), manifest)
-        .areUnchanged(inputs, !versions.containsAll(listedVersions))) {
+    if (!new NamedInputComparator(storage, operation.request(), operation.plan(), manifest)
+        .areUnchanged(inputs, namesWithNewFiles)) {
       throw new StorageException(
           "A named input may have other files than it had at the submission");
     }

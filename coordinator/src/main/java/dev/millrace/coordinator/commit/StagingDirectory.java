@@ -126,11 +126,15 @@ final class StagingDirectory {
     return new StorageResult.Done();
   }
 
-  /** Reports an outage if the directory is absent because its file system is not mounted. */
-  void requireMounted() throws StorageException {
+  /**
+   * Reports an outage if the directory is absent because its file system is not mounted. An output
+   * with {@code outputIdentity} proves that it is mounted, possibly at another mount point.
+   */
+  void requireMounted(String outputIdentity) throws StorageException {
     if (!mount.isEmpty()
         && !storage.exists(root)
-        && !storage.findMount(root).equals(Optional.of(mount))) {
+        && !storage.findMount(root).equals(Optional.of(mount))
+        && !isPublished(outputIdentity)) {
       throw new StorageUnavailableException(
           "The coordinator lacks the mount of "
               + mount

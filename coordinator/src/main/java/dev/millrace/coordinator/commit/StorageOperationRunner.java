@@ -56,9 +56,9 @@ public final class StorageOperationRunner {
     }
     var staging = new StagingDirectory(storage, stagingOperation.plan());
     try {
-      staging.requireMounted();
+      staging.requireMounted(stagingOperation.outputIdentity());
       StorageResult result = dispatchOperation(operation, storage, isolatesUsers);
-      staging.requireMounted();
+      staging.requireMounted(stagingOperation.outputIdentity());
       return result;
     } catch (StorageException e) {
       return convertFailure(e);

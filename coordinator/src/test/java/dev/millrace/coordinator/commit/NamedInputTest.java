@@ -92,6 +92,82 @@ class NamedInputTest {
         .isEqualTo(plan.getPipeline().getSourcesMap());
   }
 
+  @Test
+  void anUpgradeIgnoresANewFileInTheInputOfTheRunningStage() throws IOException {
+    JobRequest request = createRequest("logs/day-2");
+    JobPlan expected = planSecondStage(request, false);
+    JobPlan source =
+        expected.getPipeline().getSourcesOrThrow(new PipelineGraph.Source(false, "all").toString());
+    JobPlan.Builder plan = expected.toBuilder().clearSplits().addAllSplits(source.getSplitsList());
+    plan.getPipelineBuilder().clearSources();
+    writeDay(3);
+    assertThat(planRestart(request, plan.build()).getPipeline().getSourcesMap())
+        .isEqualTo(expected.getPipeline().getSourcesMap());
+  }
+
+  @Test
+  void anUpgradeRefusesARedirectedLinkAfterAJoin() throws IOException {
+    JobRequest request =
+        createJoinRequest("logs/day-2", false).toBuilder()
+            .setInputUris(0, directory.resolve("recent").toString())
+            .build();
+    Path link =
+        Files.createSymbolicLink(directory.resolve("recent"), directory.resolve("logs/day-2"));
+    JobPlan plan = planFinishedJoin(request);
+    writeDay(3);
+    Files.delete(link);
+    Files.createSymbolicLink(link, directory.resolve("logs/day-3"));
+    assertThatThrownBy(() -> planRestart(request, plan)).hasMessageContaining("A named input");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"logs/day-1, false", "logs/day-1, true", "logs/day-2, false", "logs/day-2, true"})
+  void anUpgradeIgnoresANewFileAfterAJoin(String inputDirectory, boolean joinsStage)
+      throws IOException {
+    JobRequest request = createJoinRequest("logs/day-2", joinsStage);
+    JobPlan plan = planFinishedJoin(request);
+    JobPlan expected = planSecondStage(request, true);
+    Files.writeString(directory.resolve(inputDirectory).resolve("late"), "late\n");
+    assertThat(planRestart(request, plan).getPipeline().getInputDigestsMap())
+        .isEqualTo(expected.getPipeline().getInputDigestsMap());
+  }
+
+  /** Returns a plan of version 4 of the log, whose join has read 4 bytes. */
+  private JobPlan planFinishedJoin(JobRequest request) throws IOException {
+    JobPlan.Builder plan = planSecondStage(request, false).toBuilder();
+    Path round = directory.resolve("round");
+    Files.writeString(
+        Files.createDirectories(round.resolve("output/records")).resolve("part-00000"), "12");
+    plan.getPipelineBuilder()
+        .getFinishedStagesBuilder(0)
+        .setDirectoryUri(StoragePath.of(round).toString())
+        .setRecordFileCount(1);
+    plan.getPipelineBuilder()
+        .clearSources()
+        .addFinishedStagesBuilder()
+        .getTotalsBuilder()
+        .setPlannedInputBytes(4);
+    return plan.build();
+  }
+
+  /** Joins day 1 with {@code dayInput}, or with the result of the stage that reads it. */
+  private JobRequest createJoinRequest(String dayInput, boolean joinsStage) {
+    var day = new PipelineGraph.Source(false, "day");
+    List<PipelineGraph.Source> sources =
+        List.of(
+            new PipelineGraph.Source(false, "all"), new PipelineGraph.Source(joinsStage, "day"));
+    var graph =
+        new PipelineGraph(
+            List.of(
+                new PipelineGraph.Stage("day", List.of(day), List.of(), 1, true, Map.of()),
+                new PipelineGraph.Stage("all", sources, List.of(), 1, true, Map.of())));
+    JobRequest.Builder request =
+        createRequest(dayInput).toBuilder()
+            .setInputUris(0, directory.resolve("logs/day-1").toString());
+    request.getProgramBuilder().putAllSettings(graph.toSettings());
+    return request.build();
+  }
+
   private JobPlan planRestart(JobRequest request, JobPlan plan) throws IOException {
     JobKey key = JobKey.getDefaultInstance();
     return new RestartPlanner(

@@ -6,11 +6,13 @@ import dev.millrace.coordinator.core.event.StorageResult.Difference;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.storage.OutputListing;
 import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.FileStorage;
 import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -78,6 +80,29 @@ class OutputComparatorTest {
     job.removePartitions(1).getTotalsBuilder().setFinishedReducerCount(1).setOutputBytes(9);
     Files.delete(output.resolve("part-00001"));
     assertThat(findDifference()).isEqualTo(Difference.UNVERIFIABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsAnUnreadableOutputOnlyIfPermissionIsDenied(boolean isDenied) throws IOException {
+    pinDigest();
+    var unreadable =
+        (Storage)
+            Proxy.newProxyInstance(
+                Storage.class.getClassLoader(),
+                new Class<?>[] {Storage.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("openFile")) {
+                    throw isDenied
+                        ? StorageException.createPermissionError(
+                            "Permission denied", new IOException())
+                        : new StorageException("Checksum error");
+                  }
+                  return method.invoke(storage, arguments);
+                });
+    assertThat(
+            new OutputComparator(unreadable, job.build(), StoragePath.of(output)).findDifference())
+        .isEqualTo(isDenied ? Difference.NONE : Difference.OUTPUT_CHANGED);
   }
 
   private void pinDigest() throws IOException {

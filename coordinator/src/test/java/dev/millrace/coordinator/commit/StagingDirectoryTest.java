@@ -89,6 +89,20 @@ class StagingDirectoryTest {
   }
 
   @Test
+  void recognizesAPublishedOutputThroughAnotherMount() throws IOException {
+    var storage = new FileStorage();
+    JobPlan plan = createPlan().toBuilder().setOutputMount("nfs4 at " + directory).build();
+    String identity = new StagingDirectory(storage, plan).create(1);
+    new OutputPublisher(storage, plan, 0, identity).publishOutput("", 0, 0, Map.of());
+    StagingDirectory.deleteRoot(storage, StoragePath.parse(plan.getStagingUri()));
+
+    assertThat(runOperation(new StorageOperation.VerifyStaging(KEY, plan, identity)))
+        .isEqualTo(new StorageResult.Published());
+    assertThat(runOperation(new StorageOperation.VerifyStaging(KEY, plan, "other identity")))
+        .isInstanceOf(StorageResult.Unavailable.class);
+  }
+
+  @Test
   void failsAJobWhoseStagingDirectoryWasEmptied() throws IOException {
     JobPlan plan = createPlan();
     new FileStorage().createDirectory(StoragePath.parse(plan.getStagingUri()));

@@ -10,6 +10,7 @@ import dev.millrace.protocol.log.LogPosition;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.FileStorage;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -128,6 +129,18 @@ class LogTest {
     Path fence = getFile(writer.getFirstPosition());
     Files.delete(fence);
     Files.createDirectories(fence.resolve("empty"));
+    assertThat(replayLog()).isEqualTo(createRecords("kept"));
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "plain-copy-of-idle-release-refused",
+      message = "was copied without its extended attributes")
+  void readsACopyThatDroppedAnEmptyBatchWithoutAMarker() throws Exception {
+    LogWriter writer = takeOver();
+    writer.appendBatch(createRecords("kept"));
+    // A plain copy of a heartbeat batch of 0.3.0 is an empty directory.
+    Files.createDirectory(getFile(writer.getPosition()));
     assertThat(replayLog()).isEqualTo(createRecords("kept"));
   }
 

@@ -35,7 +35,8 @@ final class FileErrors {
       case StorageException translated -> translated;
       case NoSuchFileException _ -> new PathNotFoundException(path);
       case FileAlreadyExistsException _ -> new PathExistsException(path);
-      case AccessDeniedException _ -> new StorageException("Permission denied: " + path, cause);
+      case AccessDeniedException _ ->
+          StorageException.createPermissionError("Permission denied: " + path, cause);
       default -> {
         String reason = IoErrors.getReason(cause);
         yield isNotDirectory(cause) || PERMANENT_REASONS.stream().anyMatch(reason::startsWith)

@@ -24,7 +24,7 @@ final class HdfsErrors {
   /** Refusals of the NameNode and the KMS that have no exception class of their own. */
   private static final Pattern PERMANENT_REASON =
       Pattern.compile(
-          "can't be moved (from|into) (an )?encryption zone|No KeyProvider is configured|HTTP status \\[403\\]"
+          "can't be moved (from|into) (an )?encryption zone|No KeyProvider is configured"
               + "|Specified block size|Requested replication factor");
 
   /** Remote exceptions that the client cannot unwrap. */
@@ -107,7 +107,7 @@ final class HdfsErrors {
       case IOException _ when reason.endsWith("must both be directories") ->
           new PathExistsException(path);
       case AccessControlException _ when !reason.contains("cannot authenticate") ->
-          new StorageException(message, cause);
+          StorageException.createPermissionError(message, cause);
       case RpcNoSuchMethodException _ ->
           new StorageException(message + "; this version of HDFS is not supported", cause);
       case ParentNotDirectoryException _,
@@ -115,6 +115,8 @@ final class HdfsErrors {
           UnknownCipherSuiteException _,
           UnknownCryptoProtocolVersionException _ ->
           new StorageException(message, cause);
+      case IOException _ when reason.contains("HTTP status [403]") ->
+          StorageException.createPermissionError(message, cause);
       case IOException _ when PERMANENT_REASON.matcher(reason).find() ->
           new StorageException(message, cause);
       case RemoteException remote

@@ -22,6 +22,11 @@ public sealed interface StorageOperation {
   /** An operation that must not take an unmounted staging directory for a deleted one. */
   interface StagingOperation {
     JobPlan plan();
+
+    /** The identity of the directory that the job publishes, or "" if the operation lacks it. */
+    default String outputIdentity() {
+      return "";
+    }
   }
 
   /**
