@@ -1,11 +1,27 @@
-# A key's own compareTo and equals are ignored (open)
+# A key's own compareTo and equals were ignored (partly open)
 
-Found by a model testing the kinds of job. A key record that compares without case gave two rows for `ACME` and `Acme`. Release 0.3.0 has it too.
+Found by a model testing the kinds of job. A key record that compares without case gave two rows for `ACME` and `Acme`, and a secondary sort with a
+descending `compareTo` took the oldest price for the latest. Release 0.3.0 has it too.
 
-**Cause.** Keys are partitioned and sorted by their encoded components, and no user code runs in the sort.
+**Cause.** Keys are partitioned and sorted by their encoded components, and no user code runs in the sort. An arbitrary order has no encoding as bytes.
 
-**Not fixed.** Submission now warns, and the manual says so. An arbitrary order has no encoding as bytes. A refusal would break the jobs whose methods
-agree with the components, as one with a `byte[]` needs, or serve another purpose. A check of adjacent keys in the reducer would miss equal keys in
-different partitions. None of these was tried.
+**Fix.** The job fails if the methods contradict the components.
 
-**Test.** `JavaSemanticsTest.keyWithItsOwnOrderIsNamedInAWarning`; `keysThatCompareEqualAreOneKey` is expected to fail.
+- A reducer passes each two adjacent keys to them. For a transitive `compareTo`, that decides the whole partition.
+- Keys that only the job takes for equal hash to different partitions. So each key is also compared with variants of itself: in lower case, without
+  accents, without one character, or with a neighboring number, time or constant. With one reducer, only an `equals` without `compareTo` needs that.
+- A pipeline's lookup does the same for its entries, and for each key that it misses.
+
+An `equals` that a record declares as `final` looks like the generated one to reflection, so the class loaders remove that modifier. The difference between
+the orders of UTF-16 and UTF-8 is accepted, as it is for a `String` key.
+
+**Rejected.** A warning alone left the wrong total. Refusing every such key would stop the jobs whose methods agree. Partitioning by the key's `hashCode`
+would move the keys of those jobs to other files, and needs a `hashCode` that agrees with `compareTo`.
+
+**Test.** `KeyMethodsTest`, `JavaSemanticsTest.keysThatCompareEqualFailTheJob`.
+
+**Cost.** For such keys only, a reducer decodes each distinct key once more, and builds a few variants of each component. With several reducers, a lenient
+method fails the job even if no two of its keys collide, as when it compares an ID and ignores the name that depends on it.
+
+**Open.** Two keys that are equal through a table of aliases, such as `UK` and `GB`, are no variants of each other. If they are in different partitions,
+and the order within each agrees, no process sees both. `KeyMethodsTest.aliasesInDifferentPartitionsFailTheJob` is expected to fail.

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import dev.millrace.cli.Main;
 import dev.millrace.cli.support.Distribution;
-import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -80,15 +79,12 @@ class JavaSemanticsTest extends LocalRunFixture {
         .contains("Totals$Key.compareTo is not used");
   }
 
-  @Test
-  @ExpectedFailure(
-      bug = "java-key-compare-to-is-ignored",
-      message = "rows of keys that compare equal")
-  void keysThatCompareEqualAreOneKey() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 64})
+  void keysThatCompareEqualFailTheJob(int reducerCount) throws IOException {
     writeInput("a", "ACME\nAcme\n");
-    assertThat(computeParts(writeCaseInsensitiveJob()))
-        .as("rows of keys that compare equal")
-        .containsExactly("ACME\t2\n");
+    assertThat(captureError(1, writeCaseInsensitiveJob(), "--reducers", reducerCount))
+        .contains("Totals$Key.compareTo treats key");
   }
 
   private Path writeCaseInsensitiveJob() throws IOException {

@@ -97,7 +97,6 @@ public final class JobWarnings {
     }
   }
 
-  /** The compiler's own {@code equals} of a record is final. */
   private void checkKeyType(String className, Set<String> visitedNames) {
     ClassModel model = classes.findClass(className);
     if (model == null
@@ -107,8 +106,7 @@ public final class JobWarnings {
     }
     for (MethodModel method : model.methods()) {
       String name = method.methodName().stringValue();
-      if (name.equals("compareTo")
-          || (name.equals("equals") && !method.flags().has(AccessFlag.FINAL))) {
+      if (name.equals("compareTo") || RecordEqualsRewriter.isOwnEquals(method)) {
         warnings.add(
             formatMember(className, name)
                 + " is not used for keys, which are grouped and sorted component by component."

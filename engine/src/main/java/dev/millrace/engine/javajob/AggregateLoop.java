@@ -34,7 +34,7 @@ final class AggregateLoop implements Runnable {
     this.instance = instance;
     this.sink = ResultSink.findRowSink(output);
     this.rows = new RowBuffer(instance.context);
-    this.cursor = new GroupCursor(instance.guard, input, code, code.jobClass.hasSecondarySort());
+    this.cursor = new GroupCursor(instance.guard, input, code, true);
     this.partitioner = KeyPartitioner.createIfNeeded(instance);
     this.valueFormatter = new ColumnFormatter(code.jobClass.valueType(), Encoding.VALUE);
     this.results =

@@ -32,6 +32,9 @@ final class GroupCursor {
   /** Null for a job without aggregates. */
   private final @Nullable ValueAggregator aggregator;
 
+  /** Null unless this is a reducer's cursor, and the key has its own compareTo or equals. */
+  private final @Nullable KeyMethodCheck keyMethodCheck;
+
   private int foldedLength;
   private byte[] key = new byte[64];
   private int keyLength;
@@ -44,12 +47,13 @@ final class GroupCursor {
 
   private boolean isInputEnded;
 
-  GroupCursor(TaskGuard guard, SortedRecords input, JobCode code, boolean groupsByPrefix) {
+  GroupCursor(TaskGuard guard, SortedRecords input, JobCode code, boolean isReducer) {
     this.guard = guard;
     this.input = input;
     this.keyFormatter = code.createKeyFormatter();
     this.groupColumnCount = code.jobClass.groupColumnCount();
-    this.groupsByPrefix = groupsByPrefix;
+    this.groupsByPrefix = isReducer && code.jobClass.hasSecondarySort();
+    this.keyMethodCheck = isReducer ? KeyMethodCheck.createForPartition(guard, code) : null;
     guard.context.setKeyDescriber(() -> peekKey(code.createKeyFormatter()));
     this.valueColumns = code.jobClass.valueType().getColumns();
     Aggregates aggregates = code.jobClass.aggregates();
@@ -62,7 +66,7 @@ final class GroupCursor {
     }
     groupNumber++;
     guard.recordProgress();
-    if (isInputEnded || !(hasPendingKey || input.nextKey())) {
+    if (isInputEnded || !(hasPendingKey || nextKey())) {
       return false;
     }
     hasPendingKey = false;
@@ -138,8 +142,16 @@ final class GroupCursor {
     }
   }
 
+  private boolean nextKey() {
+    boolean hasKey = input.nextKey();
+    if (hasKey && keyMethodCheck != null) {
+      keyMethodCheck.checkNextKey(input.getKeyBytes(), input.getKeyOffset(), input.getKeyLength());
+    }
+    return hasKey;
+  }
+
   private boolean nextKeyOfGroup() {
-    isInputEnded = !input.nextKey();
+    isInputEnded = !nextKey();
     if (isInputEnded) {
       return false;
     }

@@ -1,6 +1,7 @@
 package dev.millrace.engine.javajob;
 
 import dev.millrace.engine.bytecode.JarClasses;
+import dev.millrace.engine.bytecode.RecordEqualsRewriter;
 import dev.millrace.engine.bytecode.SplitRewriter;
 import dev.millrace.engine.bytecode.StateAnalysis;
 import dev.millrace.engine.bytecode.TextCheckRewriter;
@@ -161,6 +162,7 @@ public final class JavaProgramLoader {
 
   private boolean needsRewriting(ClassModel model) {
     return OrderRewriter.needsRewriting(model)
+        || RecordEqualsRewriter.needsRewriting(model)
         || TextCheckRewriter.needsRewriting(model)
         || (optimizesCalls
             && (SplitRewriter.hasRewritableCall(model)

@@ -8,6 +8,7 @@ import dev.millrace.engine.bytecode.InstructionRewriter;
 import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.LoaderBoundCalls;
 import dev.millrace.engine.bytecode.OwnClasses;
+import dev.millrace.engine.bytecode.RecordEqualsRewriter;
 import dev.millrace.engine.bytecode.TextCheckRewriter;
 import dev.millrace.engine.collection.OrderRewriter;
 import java.io.IOException;
@@ -242,6 +243,7 @@ final class JobClassPath {
     Optional<JdkRegistries.Change> registryChange = Optional.empty();
     try {
       registryChange = JdkRegistries.findChange(classFile, this::findJdkSuperclass);
+      classFile = RecordEqualsRewriter.rewriteClass(classFile);
       classFile = LoaderBoundCalls.rewriteClass(classFile);
       classFile = OrderRewriter.rewriteClass(classFile);
       classFile = TextCheckRewriter.rewriteClass(classFile, ownClasses.contains(className));

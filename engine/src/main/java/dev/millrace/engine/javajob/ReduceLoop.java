@@ -50,7 +50,7 @@ final class ReduceLoop implements Runnable, Output {
     this.partitioner = KeyPartitioner.createIfNeeded(instance);
     this.sink = Objects.requireNonNullElse(ResultSink.findRowSink(output), output);
     this.rows = new RowBuffer(instance.context);
-    this.cursor = new GroupCursor(guard, input, code, code.jobClass.hasSecondarySort());
+    this.cursor = new GroupCursor(guard, input, code, true);
     this.valuesFactory = code.groupValues.createInstance(cursor, code.valueCodec);
     this.formatter = new ObjectFormatter(code.outputCodecs);
     this.tableOutput =

@@ -2,6 +2,7 @@ package dev.millrace.engine.javajob;
 
 import dev.millrace.api.Job;
 import dev.millrace.engine.bytecode.JarClasses;
+import dev.millrace.engine.bytecode.RecordEqualsRewriter;
 import dev.millrace.engine.bytecode.SplitRewriter;
 import dev.millrace.engine.bytecode.TextCheckRewriter;
 import dev.millrace.engine.bytecode.TruncationRewriter;
@@ -15,8 +16,9 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * Defines a job's classes as {@link OrderRewriter}, {@link TextCheckRewriter} and, optionally,
- * {@link SplitRewriter} and {@link TruncationRewriter} rewrite them.
+ * Defines a job's classes as {@link OrderRewriter}, {@link RecordEqualsRewriter}, {@link
+ * TextCheckRewriter} and, optionally, {@link SplitRewriter} and {@link TruncationRewriter} rewrite
+ * them.
  */
 final class RewritingClassLoader extends JobClassLoader {
   private final JarClasses classes;
@@ -45,6 +47,7 @@ final class RewritingClassLoader extends JobClassLoader {
                   ? TruncationRewriter.rewriteClass(
                       SplitRewriter.rewriteClass(model, hierarchy), hierarchy)
                   : ClassFile.of().transformClass(model, ClassTransform.ACCEPT_ALL));
+      classFile = RecordEqualsRewriter.rewriteClass(classFile);
       classFile = TextCheckRewriter.rewriteClass(classFile, true);
       return defineClass(name, classFile, 0, classFile.length);
     } catch (IllegalArgumentException _) {

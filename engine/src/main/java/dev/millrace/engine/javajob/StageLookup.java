@@ -13,6 +13,7 @@ import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One task's view of a stage's result. The tasks of an executor share the encoded entries, which
@@ -23,6 +24,7 @@ final class StageLookup<K, V> implements Lookup<K, V> {
   private final Class<V> valueClass;
   private final Codec keyCodec;
   private final Codec valueCodec;
+  private final @Nullable KeyMethodCheck keyMethodCheck;
   private final ResultTable table;
   private final RecordBatch scratch = new RecordBatch(0, 0);
   private final Decoder decoder = new Decoder();
@@ -40,6 +42,7 @@ final class StageLookup<K, V> implements Lookup<K, V> {
     this.valueClass = valueClass;
     keyCodec = instance.code.stageCode.getCodec(keyType, Encoding.KEY);
     valueCodec = instance.code.stageCode.getCodec(valueType, Encoding.VALUE);
+    keyMethodCheck = KeyMethodCheck.createIfNeeded(guard, keyType, keyCodec);
     table =
         cache.loadStageResult(stageName, () -> readEntries(instance.context, stageName, keyType));
   }
@@ -62,7 +65,11 @@ final class StageLookup<K, V> implements Lookup<K, V> {
   private int findEntry(K key) {
     guard.checkAccess();
     int length = keyCodec.encode(key, scratch, 0);
-    return table.findEntry(scratch.getBytes(), 0, length);
+    int entry = table.findEntry(scratch.getBytes(), 0, length);
+    if (entry == ResultTable.NO_ENTRY && keyMethodCheck != null) {
+      keyMethodCheck.checkEncodedKey(scratch.getBytes(), 0, length);
+    }
+    return entry;
   }
 
   private static void checkTypes(TaskContext context, String stageName, String requested) {
@@ -80,13 +87,17 @@ final class StageLookup<K, V> implements Lookup<K, V> {
     }
   }
 
-  private static ResultTable readEntries(TaskContext context, String stageName, DataType keyType) {
+  private ResultTable readEntries(TaskContext context, String stageName, DataType keyType) {
     var table = new ResultTable();
     ResultReader.readLookup(
         context,
         stageName,
         block -> {
           for (int index = 0; index < block.recordCount(); index++) {
+            if (keyMethodCheck != null) {
+              keyMethodCheck.checkEncodedKey(
+                  block.bytes(), block.getKeyOffset(index), block.getKeyLength(index));
+            }
             if (!table.tryAddRecord(block, index)) {
               String key =
                   new ColumnFormatter(keyType, Encoding.KEY)
