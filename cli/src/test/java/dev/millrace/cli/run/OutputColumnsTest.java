@@ -213,7 +213,6 @@ class OutputColumnsTest extends LocalRunFixture {
   }
 
   @Test
-  @ExpectedFailure(bug = "text-of-timestamp-or-boolean-is-second-key", message = "True")
   void booleanReadAsTextIsOneKey() throws IOException {
     writeInput("a.csv", "valid\nTrue");
     replaceInputByOutput(writeCopyJob("boolean valid"), "--output-format=parquet");
@@ -227,7 +226,6 @@ class OutputColumnsTest extends LocalRunFixture {
   }
 
   @Test
-  @ExpectedFailure(bug = "parquet-long-decimal-is-bad-double", message = "Bad record")
   void longDecimalOfParquetIsTheNearestDouble() throws IOException {
     writeInput("a.csv", "rate\n0.333333333333333333");
     replaceInputByOutput(writeCopyJob("java.math.BigDecimal rate"), "--output-format=parquet");

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The columns that maps found and the lines that they skipped are combined across a restart. */
@@ -57,6 +58,32 @@ class InputTallyTest {
     String failure = cluster.awaitEnd(job).summary().failure();
     if (cellColumn.equals("id")) {
       assertThat(failure).contains("column id", "two keys");
+    } else {
+      assertThat(failure).isNull();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"hour, 14, true", "hour, 12, false", "id, 14, false"})
+  void columnFailsTheJobOnlyIfAStoredTypeAlsoHasNoncanonicalText(
+      String cellColumn, int noncanonicalTypeMask, boolean isFailureExpected) {
+    var job = new ModelJob("job", 2, 1);
+    job.outcomeEditor =
+        (_, ended) -> {
+          if (ended.getAttempt().getKind() == TaskKind.MAP
+              && ended.getAttempt().getTaskIndex() == 0) {
+            ended.getResultBuilder().getMapBuilder().putStoredTypeMasks("hour", 2);
+          } else if (ended.getAttempt().getKind() == TaskKind.MAP) {
+            ended
+                .getResultBuilder()
+                .getMapBuilder()
+                .putNoncanonicalTypeMasks(cellColumn, noncanonicalTypeMask);
+          }
+        };
+    cluster.submitJob(job);
+    String failure = cluster.awaitEnd(job).summary().failure();
+    if (isFailureExpected) {
+      assertThat(failure).contains("column hour", "two keys");
     } else {
       assertThat(failure).isNull();
     }

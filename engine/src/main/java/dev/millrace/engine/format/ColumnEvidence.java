@@ -8,6 +8,7 @@ import dev.millrace.engine.table.BatchColumn;
 import dev.millrace.engine.table.BatchColumn.Presence;
 import dev.millrace.engine.table.Field;
 import dev.millrace.engine.table.RowBatch;
+import dev.millrace.engine.table.TextSpellings;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +62,18 @@ final class ColumnEvidence {
         json.getInexactNames().forEach(name -> tally.addInexactMember(name + suffix));
         json.getShadowedNames().forEach(name -> tally.addShadowedMember(name + suffix));
       }
+      addSpellings(prefix + field.name() + nameSuffix, field, column);
       addDescendants(prefix + field.name() + ".", field, column);
+    }
+  }
+
+  /** Omits an enum, whose constants are its only texts. */
+  private void addSpellings(String name, Field field, BatchColumn column) {
+    if (field.kind() == Field.Kind.LIST && column.getChildCount() > 0) {
+      addSpellings(name, field.children().getFirst(), column.getChild(0));
+    } else if (field.kind() == Field.Kind.TEXT && field.constants().isEmpty()) {
+      TextSpellings spellings = column.getSpellings();
+      tally.addSpellings(name, spellings.getStoredTypeMask(), spellings.getNoncanonicalTypeMask());
     }
   }
 

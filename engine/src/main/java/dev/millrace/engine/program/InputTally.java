@@ -29,6 +29,8 @@ public final class InputTally {
   private final Map<String, Boolean> columnPresence = new TreeMap<>();
   private final Set<String> normalizedNumberColumns = new TreeSet<>();
   private final Set<String> trailingZeroColumns = new TreeSet<>();
+  private final Map<String, Integer> storedTypeMasks = new TreeMap<>();
+  private final Map<String, Integer> noncanonicalTypeMasks = new TreeMap<>();
   private final Set<String> inexactMembers = new TreeSet<>();
   private final Set<String> shadowedMembers = new TreeSet<>();
 
@@ -59,6 +61,26 @@ public final class InputTally {
     return List.copyOf(trailingZeroColumns);
   }
 
+  /** Adds the two masks of the {@code TextSpellings} of the column {@code name}. */
+  public void addSpellings(String name, int storedTypeMask, int noncanonicalTypeMask) {
+    mergeMask(storedTypeMasks, name, storedTypeMask);
+    mergeMask(noncanonicalTypeMasks, name, noncanonicalTypeMask);
+  }
+
+  public Map<String, Integer> getStoredTypeMasks() {
+    return new TreeMap<>(storedTypeMasks);
+  }
+
+  public Map<String, Integer> getNoncanonicalTypeMasks() {
+    return new TreeMap<>(noncanonicalTypeMasks);
+  }
+
+  private static void mergeMask(Map<String, Integer> masks, String name, int mask) {
+    if (mask != 0) {
+      masks.merge(name, mask, (left, right) -> left | right);
+    }
+  }
+
   /** Records that a JSON member supplied a column whose name is only similar. */
   public void addInexactMember(String description) {
     inexactMembers.add(description);
@@ -82,6 +104,9 @@ public final class InputTally {
     shadowedMembers.addAll(other.shadowedMembers);
     normalizedNumberColumns.addAll(other.normalizedNumberColumns);
     trailingZeroColumns.addAll(other.trailingZeroColumns);
+    other.storedTypeMasks.forEach((name, mask) -> mergeMask(storedTypeMasks, name, mask));
+    other.noncanonicalTypeMasks.forEach(
+        (name, mask) -> mergeMask(noncanonicalTypeMasks, name, mask));
     other.skippedLineCounts.forEach(
         (reason, count) -> skippedLineCounts.merge(reason, count, Long::sum));
     other.columnPresence.forEach(this::addColumn);
@@ -101,7 +126,7 @@ public final class InputTally {
 
   /**
    * Fails the job if this tally of its whole input lacks a column, has an ambiguous JSON member, or
-   * may spell one number in two ways, as the coordinator does.
+   * may spell one value in two ways, as the coordinator does.
    */
   public void checkColumnsFound() {
     List<String> absentNames =
@@ -136,5 +161,17 @@ public final class InputTally {
                 + " such as 123.0, which keep them, so one value would be two keys. Declare it as a number");
       }
     }
+    storedTypeMasks.forEach(
+        (name, mask) -> {
+          if ((mask & noncanonicalTypeMasks.getOrDefault(name, 0)) != 0) {
+            throw new TaskFailure(
+                TaskFailure.Kind.INVALID_JOB,
+                "The column "
+                    + name
+                    + " is read as text from a stored boolean, timestamp, date, time or UUID, and from text or another type that"
+                    + " spells it differently, so one value would be two keys. Declare the column's type, or convert"
+                    + " the files to one format");
+          }
+        });
   }
 }

@@ -44,6 +44,7 @@ public abstract class BatchColumn {
   private final String name;
   private final BatchColumn[] children;
   private final Set<NumberText> numberTexts = EnumSet.noneOf(NumberText.class);
+  private final TextSpellings spellings = new TextSpellings();
 
   protected BatchColumn(String name) {
     this(name, List.of());
@@ -74,6 +75,11 @@ public abstract class BatchColumn {
 
   protected final void observeNumberText(NumberText observed) {
     numberTexts.add(observed);
+  }
+
+  /** Returns what the texts so far show about types other than numbers. */
+  public final TextSpellings getSpellings() {
+    return spellings;
   }
 
   public Presence getPresence() {

@@ -26,9 +26,6 @@ public abstract class TextColumn extends BatchColumn {
   /** Follows an integer part. It needs a point or a sign, unlike the hexadecimal ID 12e45. */
   private static final Pattern EXPONENT = Pattern.compile("(?i)(\\.\\d*e[-+]?|e[-+])\\d+");
 
-  /** A fraction with more places is no amount of money. */
-  private static final int MAX_MONEY_SCALE = 4;
-
   private boolean hasDecimalComma;
 
   protected TextColumn(String name) {
@@ -53,11 +50,12 @@ public abstract class TextColumn extends BatchColumn {
     return true;
   }
 
-  /** Notes a text that spells a number otherwise than a stored number's text does. */
+  /** Notes a text that spells a value otherwise than a stored value's text does. */
   protected final void observeUntypedText(Text text) {
     byte[] bytes = TextAccess.getBytes(text);
     int start = TextAccess.getStart(text);
     int end = TextAccess.getEnd(text);
+    getSpellings().observeCell(bytes, start, end);
     int digitsStart = start < end && bytes[start] == '-' ? start + 1 : start;
     int integerEnd = Numbers.skipDigits(bytes, digitsStart, end);
     if (integerEnd == digitsStart || integerEnd == end) {
@@ -120,7 +118,7 @@ public abstract class TextColumn extends BatchColumn {
     }
     if (Float.isFinite(value)
         && (text.getByteCount() > MAX_EXACT_FLOAT_BYTES || Math.abs(value) < Float.MIN_NORMAL)) {
-      checkNotRounded(text, value, Float.toString(value), "float", 8);
+      checkNotRounded(text, value, Float.toString(value), "float", DecimalRounding.FLOAT_PRECISION);
     }
     return value;
   }
@@ -131,7 +129,8 @@ public abstract class TextColumn extends BatchColumn {
     double value = parseDouble(text);
     if (Double.isFinite(value)
         && (text.getByteCount() > MAX_EXACT_DOUBLE_BYTES || Math.abs(value) < Double.MIN_NORMAL)) {
-      checkNotRounded(text, value, Double.toString(value), "double", 16);
+      checkNotRounded(
+          text, value, Double.toString(value), "double", DecimalRounding.DOUBLE_PRECISION);
     }
     return value;
   }
@@ -144,28 +143,10 @@ public abstract class TextColumn extends BatchColumn {
     }
   }
 
-  /**
-   * Throws unless {@code text} equals {@code shortest}, the shortest decimal that identifies {@code
-   * value}, or is {@code value} correctly rounded to its number of digits, as printf writes it. A
-   * long fraction of at least {@code fullPrecision} digits is an approximation already, whose last
-   * digits SQLite and pandas do not round correctly.
-   */
   private void checkNotRounded(
       Text text, double value, String shortest, String typeName, int fullPrecision) {
-    if (text.contentEquals(shortest)) {
-      return;
-    }
-    BigDecimal decimal = text.parseBigDecimal();
-    BigDecimal digits = decimal.stripTrailingZeros();
-    if (value != 0
-        && digits.precision() >= fullPrecision
-        && digits.scale() > MAX_MONEY_SCALE
-        && digits.precision() - digits.scale() < fullPrecision) {
-      return;
-    }
-    BigDecimal error = new BigDecimal(value).subtract(decimal).abs();
-    if (error.add(error).compareTo(decimal.ulp()) > 0
-        && decimal.compareTo(new BigDecimal(shortest)) != 0) {
+    if (!text.contentEquals(shortest)
+        && !DecimalRounding.isAcceptable(text.parseBigDecimal(), value, shortest, fullPrecision)) {
       throw createValueError(
           "%s is not exactly a %s, which would round it to %s; declare it as BigDecimal, or in Python as Decimal"
               .formatted(text, typeName, shortest));

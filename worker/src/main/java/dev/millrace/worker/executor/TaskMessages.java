@@ -151,6 +151,8 @@ final class TaskMessages {
             .addAllInexactMembers(map.inputTally().listInexactMembers())
             .addAllShadowedMembers(map.inputTally().listShadowedMembers())
             .addAllTrailingZeroColumns(map.inputTally().listTrailingZeroColumns())
+            .putAllStoredTypeMasks(map.inputTally().getStoredTypeMasks())
+            .putAllNoncanonicalTypeMasks(map.inputTally().getNoncanonicalTypeMasks())
             .putAllColumnPresence(map.inputTally().getColumnPresence());
     if (map.badRecords() != null) {
       message.setBadRecords(toStagedFile(map.badRecords()));

@@ -192,6 +192,14 @@ public final class JobLedger {
           + " is read as text from numbers of JSON or Parquet, which lose trailing zeros, and from cells"
           + " such as 123.0, which keep them, so one value would be two keys. Declare it as a number";
     }
+    Optional<String> noncanonicalColumn = totals.findColumnWithNoncanonicalText();
+    if (noncanonicalColumn.isPresent()) {
+      return "The column "
+          + noncanonicalColumn.get()
+          + " is read as text from a stored boolean, timestamp, date, time or UUID, and from text or another type that"
+          + " spells it differently, so one value would be two keys. Declare the column's type, or convert"
+          + " the files to one format";
+    }
     if (!isComplete()) {
       return null; // Whether a partial sum overflows depends on the order in which tasks finish.
     }

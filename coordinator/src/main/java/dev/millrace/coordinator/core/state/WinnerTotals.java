@@ -50,6 +50,10 @@ final class WinnerTotals {
 
   private final Map<String, Sum> normalizedNumberColumns = new TreeMap<>();
   private final Map<String, Sum> trailingZeroColumns = new TreeMap<>();
+  // By the index of a type's bit, the columns whose masks have it.
+  private final Map<Integer, Map<String, Sum>> storedTypeColumns = new TreeMap<>();
+  private final Map<Integer, Map<String, Sum>> noncanonicalTypeColumns = new TreeMap<>();
+
   private final Map<String, Sum> inexactMembers = new TreeMap<>();
   private final Map<String, Sum> shadowedMembers = new TreeMap<>();
 
@@ -143,6 +147,18 @@ final class WinnerTotals {
         .findFirst();
   }
 
+  /** Returns a column whose text may spell one value of another type than numbers in two ways. */
+  Optional<String> findColumnWithNoncanonicalText() {
+    return storedTypeColumns.entrySet().stream()
+        .flatMap(
+            entry ->
+                entry.getValue().keySet().stream()
+                    .filter(
+                        noncanonicalTypeColumns.getOrDefault(entry.getKey(), Map.of())
+                            ::containsKey))
+        .findFirst();
+  }
+
   /** Returns a JSON member that was read as a column, although other objects have both names. */
   Optional<String> findAmbiguousMember() {
     return shadowedMembers.keySet().stream().filter(inexactMembers::containsKey).findFirst();
@@ -175,6 +191,10 @@ final class WinnerTotals {
           .forEach(name -> accumulateSum(normalizedNumberColumns, name, 1, sign));
       map.getTrailingZeroColumnsList()
           .forEach(name -> accumulateSum(trailingZeroColumns, name, 1, sign));
+      map.getStoredTypeMasksMap()
+          .forEach((name, mask) -> accumulateMask(storedTypeColumns, name, mask, sign));
+      map.getNoncanonicalTypeMasksMap()
+          .forEach((name, mask) -> accumulateMask(noncanonicalTypeColumns, name, mask, sign));
       map.getInexactMembersList().forEach(name -> accumulateSum(inexactMembers, name, 1, sign));
       map.getShadowedMembersList().forEach(name -> accumulateSum(shadowedMembers, name, 1, sign));
       map.getColumnPresenceMap()
@@ -215,6 +235,17 @@ final class WinnerTotals {
     sum.setRecordCount(sum.getRecordCount() + sign * term.getRecordCount())
         .setByteCount(sum.getByteCount() + sign * term.getByteCount())
         .setChecksum(sum.getChecksum() + sign * term.getChecksum());
+  }
+
+  private static void accumulateMask(
+      Map<Integer, Map<String, Sum>> columnsByBit, String name, int mask, int sign) {
+    for (int bits = mask; bits != 0; bits &= bits - 1) {
+      accumulateSum(
+          columnsByBit.computeIfAbsent(Integer.numberOfTrailingZeros(bits), _ -> new TreeMap<>()),
+          name,
+          1,
+          sign);
+    }
   }
 
   private static void accumulateSum(Map<String, Sum> sums, String name, long value, int sign) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class BinaryColumn extends TextColumn {
   private final LeafReader reader;
   private final boolean isString;
+  private boolean isTextField;
 
   BinaryColumn(String name, LeafReader reader, boolean isString) {
     super(name);
@@ -21,6 +22,10 @@ final class BinaryColumn extends TextColumn {
 
   boolean isString() {
     return isString;
+  }
+
+  void enableSpellingCheck() {
+    isTextField = true;
   }
 
   @Override
@@ -63,7 +68,12 @@ final class BinaryColumn extends TextColumn {
     if (reader.isNull(row)) {
       throw createNullError();
     }
-    return reader.values[row];
+    long range = reader.values[row];
+    if (isTextField) {
+      getSpellings()
+          .observeString(reader.bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
+    }
+    return range;
   }
 
   private void checkUtf8(long range) {

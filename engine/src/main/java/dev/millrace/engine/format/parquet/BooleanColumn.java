@@ -1,9 +1,16 @@
 package dev.millrace.engine.format.parquet;
 
+import dev.millrace.engine.table.TextSpellings;
+
 /** Booleans. */
 final class BooleanColumn extends ValueColumn {
   BooleanColumn(String name, LeafReader reader) {
     super(name, reader);
+  }
+
+  @Override
+  void observeText() {
+    getSpellings().observeStoredValue(TextSpellings.BOOLEAN);
   }
 
   @Override

@@ -118,6 +118,9 @@ final class ColumnBinder {
     if (column instanceof BinaryColumn && field.kind() != Kind.BYTES) {
       reader.enableUtf8Check();
     }
+    if (column instanceof BinaryColumn strings && field.kind() == Kind.TEXT) {
+      strings.enableSpellingCheck();
+    }
     return column;
   }
 

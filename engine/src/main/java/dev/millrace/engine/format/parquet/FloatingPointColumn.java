@@ -72,7 +72,7 @@ final class FloatingPointColumn extends ValueColumn {
 
   @Override
   public Text getText(int row) {
-    observeNumberText(NumberText.NORMALIZED);
+    observeText();
     return Text.of(
         Double.isFinite(readUnroundedValue(row))
             ? formatNumber(getDecimal(row))

@@ -2,6 +2,7 @@ package dev.millrace.engine.format.parquet;
 
 import dev.millrace.api.Text;
 import dev.millrace.api.internal.ByteRange;
+import dev.millrace.engine.table.TextSpellings;
 import java.nio.ByteBuffer;
 import java.time.LocalTime;
 import java.time.format.DateTimeFormatter;
@@ -13,10 +14,12 @@ final class FormattedColumn extends ValueColumn {
     String formatValue(long bits);
   }
 
+  private final int storedType;
   private final Formatter formatter;
 
-  private FormattedColumn(String name, LeafReader reader, Formatter formatter) {
+  private FormattedColumn(String name, LeafReader reader, int storedType, Formatter formatter) {
     super(name, reader);
+    this.storedType = storedType;
     this.formatter = formatter;
   }
 
@@ -24,6 +27,7 @@ final class FormattedColumn extends ValueColumn {
     return new FormattedColumn(
         name,
         reader,
+        TextSpellings.UUID,
         range -> {
           var buffer = ByteBuffer.wrap(reader.bytes).position(ByteRange.getStart(range));
           return new UUID(buffer.getLong(), buffer.getLong()).toString();
@@ -34,9 +38,15 @@ final class FormattedColumn extends ValueColumn {
     return new FormattedColumn(
         name,
         reader,
+        TextSpellings.TIME,
         time ->
             DateTimeFormatter.ISO_LOCAL_TIME.format(
                 LocalTime.ofNanoOfDay(Math.multiplyExact(time, unitNanos))));
+  }
+
+  @Override
+  void observeText() {
+    getSpellings().observeStoredValue(storedType);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.millrace.engine.format.parquet;
 
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
+import dev.millrace.engine.table.TextSpellings;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -41,6 +42,12 @@ final class TemporalColumn extends ValueColumn {
           (unit == Unit.DAYS ? FIRST_GREGORIAN_DATE : FIRST_STANDARD_TIME_DATE).toEpochDay()
               * SECONDS_PER_DAY;
     }
+  }
+
+  @Override
+  void observeText() {
+    getSpellings()
+        .observeStoredValue(unit == Unit.DAYS ? TextSpellings.DATE : TextSpellings.TIMESTAMP);
   }
 
   @Override

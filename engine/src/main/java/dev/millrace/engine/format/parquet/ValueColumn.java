@@ -2,6 +2,7 @@ package dev.millrace.engine.format.parquet;
 
 import dev.millrace.api.Text;
 import dev.millrace.engine.table.BatchColumn;
+import dev.millrace.engine.table.DecimalRounding;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
@@ -44,10 +45,14 @@ abstract class ValueColumn extends BatchColumn {
   @Override
   public Text getText(int row) {
     Object value = readValue(row);
-    if (value instanceof Number) {
-      observeNumberText(NumberText.NORMALIZED);
-    }
+    observeText();
     return Text.of(value instanceof BigDecimal decimal ? formatNumber(decimal) : value.toString());
+  }
+
+  /** Records that a value was read as text. A column of another type than numbers overrides it. */
+  void observeText() {
+    observeNumberText(NumberText.NORMALIZED);
+    getSpellings().observeStoredNumber();
   }
 
   @Override
@@ -63,7 +68,9 @@ abstract class ValueColumn extends BatchColumn {
   public float getFloat(int row) {
     BigDecimal decimal = getDecimal(row);
     float value = decimal.floatValue();
-    if (!Float.isFinite(value) || !denotes(decimal, value, Float.toString(value))) {
+    if (!Float.isFinite(value)
+        || !DecimalRounding.isAcceptable(
+            decimal, value, Float.toString(value), DecimalRounding.FLOAT_PRECISION)) {
       throw createInexactError(row, "a float");
     }
     return value;
@@ -73,7 +80,9 @@ abstract class ValueColumn extends BatchColumn {
   public double getDouble(int row) {
     BigDecimal decimal = getDecimal(row);
     double value = decimal.doubleValue();
-    if (!Double.isFinite(value) || !denotes(decimal, value, Double.toString(value))) {
+    if (!Double.isFinite(value)
+        || !DecimalRounding.isAcceptable(
+            decimal, value, Double.toString(value), DecimalRounding.DOUBLE_PRECISION)) {
       throw createInexactError(row, "a double");
     }
     return value;
@@ -85,11 +94,5 @@ abstract class ValueColumn extends BatchColumn {
 
   final IllegalArgumentException createInexactError(int row, String type) {
     return createValueError(readValue(row) + " is not exactly " + type);
-  }
-
-  /** Returns whether {@code decimal} is {@code value} or its shortest spelling, as 0.1 is. */
-  private static boolean denotes(BigDecimal decimal, double value, String shortest) {
-    return new BigDecimal(shortest).compareTo(decimal) == 0
-        || new BigDecimal(value).compareTo(decimal) == 0;
   }
 }

@@ -13,6 +13,7 @@ import dev.millrace.engine.program.TextLayout.JsonNames;
 import dev.millrace.engine.table.BatchColumn;
 import dev.millrace.engine.table.Field;
 import dev.millrace.engine.table.TextColumn;
+import dev.millrace.engine.table.TextSpellings;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -166,16 +167,33 @@ public final class JsonColumn extends TextColumn {
       Text text = getFallbackText(row);
       source = TextAccess.getBytes(text);
       valueRange = ByteRange.of(TextAccess.getStart(text), TextAccess.getEnd(text));
+      if (isTextField) {
+        observeUntypedText(text);
+      }
     } else if (isTextField && isNumber(source, valueRange)) {
       observeNumberText(NumberText.NORMALIZED);
+      getSpellings().observeStoredNumber();
       if (isDecimalNumber(source, valueRange)) {
         source = formatNumber(TextAccess.wrapJsonValue(source, valueRange)).getBytes(US_ASCII);
         valueRange = ByteRange.of(0, source.length);
       }
-    } else if (!isValidUtf8) {
-      Utf8.checkValid(source, ByteRange.getStart(valueRange), ByteRange.getEnd(valueRange));
+    } else {
+      if (!isValidUtf8) {
+        Utf8.checkValid(source, ByteRange.getStart(valueRange), ByteRange.getEnd(valueRange));
+      }
+      if (isTextField) {
+        observeSpelling(ByteRange.getStart(valueRange), ByteRange.getEnd(valueRange));
+      }
     }
     return TextAccess.wrapJsonValue(source, valueRange);
+  }
+
+  private void observeSpelling(int start, int end) {
+    if (bytes[start - 1] == '"') {
+      getSpellings().observeString(bytes, start, end);
+    } else if (bytes[start] == 't' || bytes[start] == 'f') {
+      getSpellings().observeStoredValue(TextSpellings.BOOLEAN);
+    }
   }
 
   @Override
@@ -256,9 +274,6 @@ public final class JsonColumn extends TextColumn {
     if (fallback == null) {
       throw createValueError(
           "the JSON object has no such member; declare the component as Optional to admit that");
-    }
-    if (fallback.hasObservedNumberText(NumberText.TRAILING_ZERO)) {
-      observeNumberText(NumberText.TRAILING_ZERO);
     }
     return fallback.getText(row);
   }

@@ -1,0 +1,144 @@
+package dev.millrace.engine.table;
+
+import dev.millrace.api.internal.Bytes;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * Records whether the texts of one column may spell one value in two ways. A value of a stored type
+ * has one canonical text, whereas a cell or a string keeps its writer's spelling. A job fails if
+ * one type is in both masks of a column, in any of its files.
+ */
+public final class TextSpellings {
+  // The coordinator's log stores these bits.
+  public static final int BOOLEAN = 1;
+  public static final int TIMESTAMP = 1 << 1;
+  public static final int DATE = 1 << 2;
+  public static final int TIME = 1 << 3;
+  public static final int UUID = 1 << 4;
+
+  private static final int TEMPORAL_TYPES = TIMESTAMP | DATE | TIME;
+  private static final int MAX_TEMPORAL_LENGTH = 64;
+  private static final int DATE_LENGTH = "2027-01-07".length();
+  private static final int TIME_LENGTH = "09:00:00".length();
+  private static final int TIMESTAMP_LENGTH = "2027-01-07T09:00:00Z".length();
+  private static final int UUID_DIGIT_COUNT = 32;
+  private static final int UUID_LENGTH = 36;
+
+  /** By length from 1, the first letter of "no", "yes", "true" and "false". */
+  private static final String BOOLEAN_INITIALS = " nytf";
+
+  /** Digits, hyphens and letters in lower case have this bit in each byte. */
+  private static final long LOWER_CASE_BITS = 0x2020202020202020L;
+
+  private int storedTypeMask;
+  private int noncanonicalTypeMask;
+
+  /** Returns the types whose stored values were read as text. */
+  public int getStoredTypeMask() {
+    return storedTypeMask;
+  }
+
+  /** Returns the types for which some text may be a value in a spelling that is not canonical. */
+  public int getNoncanonicalTypeMask() {
+    return noncanonicalTypeMask;
+  }
+
+  /** Records a stored value. One day may be stored as a date or as a timestamp. */
+  public void observeStoredValue(int type) {
+    storedTypeMask |= type;
+    if ((type & TEMPORAL_TYPES) != 0) {
+      noncanonicalTypeMask |= TEMPORAL_TYPES & ~type;
+    }
+  }
+
+  /** Records a stored number, which is how pandas writes a timestamp in JSON. */
+  public void observeStoredNumber() {
+    noncanonicalTypeMask |= TEMPORAL_TYPES;
+  }
+
+  /** Records a cell or a directory's value, whose format has no types. */
+  public void observeCell(byte[] bytes, int start, int end) {
+    if ((noncanonicalTypeMask & BOOLEAN) == 0 && isNoncanonicalBoolean(bytes, start, end)) {
+      noncanonicalTypeMask |= BOOLEAN;
+    }
+    observeString(bytes, start, end);
+  }
+
+  /**
+   * Records a string of JSON or Parquet. It is no boolean, because those formats have that type.
+   */
+  public void observeString(byte[] bytes, int start, int end) {
+    int length = end - start;
+    // A placeholder such as "unknown" or 0000-00-00 has no digit but 0.
+    if ((noncanonicalTypeMask & TEMPORAL_TYPES) != TEMPORAL_TYPES
+        && length <= MAX_TEMPORAL_LENGTH
+        && hasNonzeroDigit(bytes, start, end)) {
+      noncanonicalTypeMask |= TEMPORAL_TYPES & ~findCanonicalType(bytes, start, end);
+    }
+    if (length == UUID_DIGIT_COUNT || (length == UUID_LENGTH && hasUpperCase(bytes, start))) {
+      noncanonicalTypeMask |= UUID;
+    }
+  }
+
+  /** The first letter and the length exclude most texts without decoding them. */
+  private static boolean isNoncanonicalBoolean(byte[] bytes, int start, int end) {
+    int length = end - start;
+    if (length != 1
+        && (length == 0
+            || length > BOOLEAN_INITIALS.length()
+            || (bytes[start] | 0x20) != BOOLEAN_INITIALS.charAt(length - 1))) {
+      return false;
+    }
+    String text = new String(bytes, start, length, StandardCharsets.ISO_8859_1);
+    Boolean value = TextColumn.parseBoolean(text);
+    return value != null && !text.equals(value.toString());
+  }
+
+  private static boolean hasNonzeroDigit(byte[] bytes, int start, int end) {
+    for (int index = start; index < end; index++) {
+      if (isNonzeroDigit(bytes[index])) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the temporal type whose canonical text has the form of this one, or 0. */
+  private static int findCanonicalType(byte[] bytes, int start, int end) {
+    int length = end - start;
+    if (length >= DATE_LENGTH && bytes[start + 4] == '-' && bytes[start + 7] == '-') {
+      if (length == DATE_LENGTH) {
+        return DATE;
+      }
+      // Instant.toString writes a fraction in groups of three digits, of which the last is not 000.
+      int fractionDigitCount = length - TIMESTAMP_LENGTH - 1;
+      boolean hasCanonicalFraction =
+          length == TIMESTAMP_LENGTH
+              || (fractionDigitCount > 0
+                  && fractionDigitCount % 3 == 0
+                  && hasNonzeroDigit(bytes, end - 4, end - 1));
+      return hasCanonicalFraction && bytes[start + DATE_LENGTH] == 'T' && bytes[end - 1] == 'Z'
+          ? TIMESTAMP
+          : 0;
+    }
+    boolean isTime =
+        length >= TIME_LENGTH
+            && bytes[start + 2] == ':'
+            && bytes[start + 5] == ':'
+            && (length == TIME_LENGTH
+                || (bytes[start + TIME_LENGTH] == '.' && isNonzeroDigit(bytes[end - 1])));
+    return isTime ? TIME : 0;
+  }
+
+  private static boolean isNonzeroDigit(byte character) {
+    return character >= '1' && character <= '9';
+  }
+
+  private static boolean hasUpperCase(byte[] bytes, int uuidStart) {
+    long commonBits = Bytes.readWord(bytes, uuidStart + UUID_LENGTH - Long.BYTES);
+    for (int offset = 0; offset < UUID_DIGIT_COUNT; offset += Long.BYTES) {
+      commonBits &= Bytes.readWord(bytes, uuidStart + offset);
+    }
+    return (commonBits & LOWER_CASE_BITS) != LOWER_CASE_BITS;
+  }
+}

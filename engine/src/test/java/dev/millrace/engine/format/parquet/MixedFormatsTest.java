@@ -1,0 +1,194 @@
+package dev.millrace.engine.format.parquet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.api.Emitter;
+import dev.millrace.api.Mapper;
+import dev.millrace.engine.testing.JobTester;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A value that DuckDB stores in Parquet reads as it does from a text file, or the job fails. */
+final class MixedFormatsTest {
+  private static final String UUID_LITERAL = "UUID 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'";
+
+  abstract static class PrintRows<T> implements Mapper<T, Void, T> {
+    @Override
+    public void map(T row, Emitter<Void, T> output) {
+      output.emit(null, row);
+    }
+  }
+
+  record TextRow(String value) {}
+
+  static class PrintTexts extends PrintRows<TextRow> {}
+
+  record ListRow(List<String> value) {}
+
+  static class PrintLists extends PrintRows<ListRow> {}
+
+  enum Answer {
+    TRUE,
+    FALSE
+  }
+
+  record EnumRow(Answer value) {}
+
+  static class PrintEnums extends PrintRows<EnumRow> {}
+
+  record DoubleRow(double value) {}
+
+  static class PrintDoubles extends PrintRows<DoubleRow> {}
+
+  record FloatRow(float value) {}
+
+  static class PrintFloats extends PrintRows<FloatRow> {}
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "true | True",
+        "false | f",
+        "true | 1",
+        "TIMESTAMP '2027-01-07 09:00:00' | 2027-01-07 09:00:00",
+        "TIMESTAMP '2027-01-07 09:00:00' | 2027-01-07T09:00:00",
+        "TIMESTAMP '2027-01-07 09:00:00' | 2027-01-07T09:00:00.000Z",
+        "TIMESTAMP '2027-01-07 09:00:00' | 2027-01-07T09:00:00+00:00",
+        "TIMESTAMP '2027-01-07 09:00:00.5' | 2027-01-07T09:00:00.5Z",
+        "TIMESTAMP '2027-01-07 09:00:00.5' | 2027-01-07T09:00:00.500000Z",
+        "TIMESTAMP '2027-01-07 09:00:00' | Jan 7 2027 9:00 AM",
+        "TIMESTAMP '2027-01-07 00:00:00' | 2027-01-07",
+        "DATE '2027-01-07' | 07.01.2027",
+        "DATE '2027-01-07' | 2027-01-07T00:00:00Z",
+        "TIME '09:00:00' | 9:00",
+        "TIME '09:00:00.5' | 09:00:00.500000",
+        UUID_LITERAL + "| A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11",
+        UUID_LITERAL + "| a0eebc999c0b4ef8bb6d6bb9bd380a11"
+      })
+  void otherSpellingOfAStoredValueFailsTheJob(String expression, String cell) throws Exception {
+    assertTwoKeys(createTester(PrintTexts.class, expression).addInputFile("b.csv", toCsv(cell)));
+    assertTwoKeys(
+        createTester(PrintTexts.class, expression)
+            .addInputFile("value=" + cell.replace(":", "%3A") + "/b.json", "{}"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "true | true",
+        "TIMESTAMP '2027-01-07 09:00:00' | 2027-01-07T09:00:00Z",
+        "TIMESTAMP '2027-01-07 09:00:00.5' | 2027-01-07T09:00:00.500Z",
+        "TIMESTAMP '2027-01-07 09:00:00.0001' | 2027-01-07T09:00:00.000100Z",
+        "DATE '2027-01-07' | 2027-01-07",
+        "TIME '09:00:00' | 09:00:00",
+        "TIME '09:00:00.5' | 09:00:00.5",
+        UUID_LITERAL + "| a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11",
+        "VARCHAR '2027-01-07 09:00:00' | 2027-01-07 09:00:00"
+      })
+  void equalSpellingOrAPlaceholderIsRead(String expression, String cell) throws Exception {
+    JobTester tester =
+        createTester(PrintTexts.class, expression)
+            .addInputFile("b.csv", toCsv(cell + "\nunknown\n0000-00-00"));
+    assertThat(tester.runJob().getRows()).containsExactly(cell, cell, "unknown", "0000-00-00");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "\"2027-01-07T00:00:00.000\" | VARCHAR '2027-01-07 00:00:00'",
+        "1799280000000 | 1799280000000",
+        "\"2027-01-07\" | DATE '2027-01-07'"
+      })
+  void timestampThatJsonOrParquetHoldsInAnotherTypeFailsTheJob(String json, String expression)
+      throws Exception {
+    String timestamp = "TIMESTAMP '2027-01-07 00:00:00'";
+    assertTwoKeys(
+        createTester(PrintTexts.class, timestamp)
+            .addInputFile("b.json", "{\"value\":" + json + "}"));
+    assertTwoKeys(
+        createTester(PrintTexts.class, timestamp)
+            .addInputFile("b.parquet", writeParquet(expression)));
+    assertTwoKeys(
+        createTester(PrintLists.class, "[" + timestamp + "]")
+            .addInputFile("b.json", "{\"value\":[" + json + "]}"));
+  }
+
+  @Test
+  void jsonBooleanConflictsWithACellButNotWithAString() {
+    JobTester tester =
+        new JobTester(PrintTexts.class)
+            .addInputFile("a.json", "{\"value\":true}\n{\"value\":\"yes\"}\n{\"value\":1}");
+    assertThat(tester.runJob().getRows()).containsExactly("true", "yes", "1");
+    assertTwoKeys(tester.addInputFile("b.csv", toCsv("True")));
+  }
+
+  @Test
+  void enumHasOneConstantForBothSpellings() throws Exception {
+    JobTester tester = createTester(PrintEnums.class, "true").addInputFile("b.csv", toCsv("True"));
+    assertThat(tester.runJob().getRows()).containsExactly("TRUE", "TRUE");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "0.333333333333333333 | DECIMAL(38, 18) | 0.3333333333333333 | 0.33333334",
+        "0.3333333333333333 | DOUBLE | 0.3333333333333333 | 0.33333334",
+        "0.10000000000000001 | DECIMAL(38, 18) | 0.1 | 0.1",
+        "1234567.89 | DECIMAL(38, 18) | 1234567.89 |",
+        "1234567890123456.78 | DECIMAL(38, 18) | |",
+        "9007199254740993 | BIGINT | |",
+        "100000000000000010000 | DECIMAL(38, 2) | |"
+      })
+  void numberIsRoundedOrRefusedAsInText(
+      String number, String type, @Nullable String expectedDouble, @Nullable String expectedFloat)
+      throws Exception {
+    String expression = "'" + number + "'::" + type;
+    for (var job : List.of(PrintDoubles.class, PrintFloats.class)) {
+      String expected = job == PrintDoubles.class ? expectedDouble : expectedFloat;
+      JobTester tester =
+          createTester(job, expression).addInputFile("b.csv", toCsv(number)).setMaxBadRecords(2);
+      assertThat(tester.runJob().getRows())
+          .isEqualTo(expected == null ? List.of() : List.of(expected, expected));
+    }
+  }
+
+  private static void assertTwoKeys(JobTester tester) {
+    assertThatThrownBy(tester::runJob).hasMessageContainingAll("column value", "two keys");
+  }
+
+  private static String toCsv(String cells) {
+    return "value\n" + cells + "\n";
+  }
+
+  private JobTester createTester(Class<? extends PrintRows<?>> job, String expression)
+      throws SQLException, IOException {
+    return new JobTester(job).addInputFile("a.parquet", writeParquet(expression));
+  }
+
+  private byte[] writeParquet(String expression) throws SQLException, IOException {
+    Path file = directory.resolve("value.parquet");
+    try (var connection =
+            DriverManager.getConnection(
+                "jdbc:duckdb:;threads=1;autoinstall_known_extensions=false");
+        var statement = connection.createStatement()) {
+      statement.execute("COPY (SELECT %s AS value) TO '%s'".formatted(expression, file));
+    }
+    return Files.readAllBytes(file);
+  }
+}
