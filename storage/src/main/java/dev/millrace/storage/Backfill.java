@@ -1,5 +1,6 @@
 package dev.millrace.storage;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -22,16 +23,36 @@ public final class Backfill {
   /** Its value is the upper-case name of {@code --output-format}. It is absent for TSV. */
   public static final String FORMAT_SETTING = "output.format";
 
+  /** Its value is the output's URI. Like the next setting, it is added only for the tasks. */
+  public static final String OUTPUT_SETTING = "output.backfill-uri";
+
+  /** Its value is "true" under {@code --overwrite=all}, which may change a table's format. */
+  public static final String ANY_FORMAT_SETTING = "output.backfill-any-format";
+
   private static final Pattern FORMAT_SUFFIX =
       Pattern.compile("\\.(csv|json|parquet)(\\.(gz|zst|bz2))?$");
 
   private static final int MAX_LISTING_COUNT = 256;
 
+  /** Compares the escaped value of a directory with that of a partition of the output's path. */
+  public interface ValueMatcher {
+    /** {@code index} counts the compared partitions from the outermost. */
+    boolean isOwnValue(int index, String value);
+  }
+
   private Backfill() {}
+
+  /** Returns what a job's tasks need beyond {@code settings} to compare their rows with a table. */
+  public static Map<String, String> buildTaskSettings(
+      Map<String, String> settings, String outputUri, boolean allowsAnyFormat) {
+    return getPartition(settings).isEmpty()
+        ? Map.of()
+        : Map.of(OUTPUT_SETTING, outputUri, ANY_FORMAT_SETTING, String.valueOf(allowsAnyFormat));
+  }
 
   /**
    * Throws if a backfill of {@code output} would get another format than the suffix of its table's
-   * files names. A client that can read the table has compared their content too.
+   * files names. The tasks compare their content too.
    */
   public static void checkFormat(Storage storage, StoragePath output, Map<String, String> settings)
       throws StorageUnavailableException {
@@ -131,11 +152,11 @@ public final class Backfill {
 
   /**
    * Throws if the table already holds the rows of the partition {@code output} under another path:
-   * with another spelling of a column, or with the job's partition columns in another order.
+   * with another spelling of a column or a value, or with the partition columns in another order.
    */
   public static void checkNoDuplicate(
-      Storage storage, StoragePath output, Map<String, String> settings)
-      throws StorageUnavailableException {
+      Storage storage, StoragePath output, Map<String, String> settings) throws StorageException {
+    List<String> values = new ArrayList<>();
     List<String> columns =
         getPartition(settings).isEmpty()
             ? List.of()
@@ -144,6 +165,7 @@ public final class Backfill {
                 .toList();
     for (StoragePath path = output; path.isPartition(); path = path.getParent()) {
       String[] own = path.getName().split("=", 2);
+      values.addFirst(own[1]);
       for (StoragePath sibling : listPartitions(storage, path.getParent())) {
         String[] other = sibling.getName().split("=", 2);
         String column = normalizeColumn(other[0]);
@@ -156,6 +178,54 @@ public final class Backfill {
         }
       }
     }
+    // Text may have both 7 and 007. Only a task knows the column's type.
+    if (!values.isEmpty() && !storage.exists(output)) {
+      Optional<StoragePath> duplicate =
+          findDuplicate(
+              storage,
+              output,
+              values.size(),
+              (index, value) -> PartitionValues.mayBeEqual(values.get(index), value));
+      if (duplicate.isPresent()) {
+        throw new IllegalArgumentException(
+            describeDuplicate(output, duplicate.get())
+                + ". If the values are different texts, create the output directory and pass --overwrite");
+      }
+    }
+  }
+
+  /** Returns another directory that spells the last {@code count} partitions of {@code output}. */
+  public static Optional<StoragePath> findDuplicate(
+      Storage storage, StoragePath output, int count, ValueMatcher matcher)
+      throws StorageUnavailableException {
+    return listSpellings(storage, output, count, matcher).stream()
+        .filter(path -> !path.equals(output))
+        .sorted()
+        .findFirst();
+  }
+
+  public static String describeDuplicate(StoragePath output, StoragePath duplicate) {
+    return "Output %s would repeat the partition %s; name that directory as the output, or rename it"
+        .formatted(output, duplicate);
+  }
+
+  private static List<StoragePath> listSpellings(
+      Storage storage, StoragePath path, int count, ValueMatcher matcher)
+      throws StorageUnavailableException {
+    if (count == 0 || !path.isPartition()) {
+      return List.of(path);
+    }
+    String column = normalizeColumn(path.getName().split("=", 2)[0]);
+    List<StoragePath> spellings = new ArrayList<>();
+    for (StoragePath parent : listSpellings(storage, path.getParent(), count - 1, matcher)) {
+      for (StoragePath sibling : listPartitions(storage, parent)) {
+        String[] other = sibling.getName().split("=", 2);
+        if (normalizeColumn(other[0]).equals(column) && matcher.isOwnValue(count - 1, other[1])) {
+          spellings.add(sibling);
+        }
+      }
+    }
+    return spellings;
   }
 
   /** Readers match a column regardless of case and separators. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.storage.file.FileStorage;
-import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 class BackfillTableFileTest {
   @Test
-  @ExpectedFailure(bug = "backfill-repeats-zero-padded-partition", message = "to raise a throwable")
   void refusesANumberBesideItsZeroPaddedPartition(@TempDir Path table) throws IOException {
     Files.writeString(Files.createDirectory(table.resolve("hour=07")).resolve("part-00000"), "5\n");
     var settings = Map.of(Backfill.SETTING, "hour=7/", Backfill.PARTITION_COLUMNS_SETTING, "hour");

@@ -12,6 +12,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -99,6 +100,60 @@ class CommitIT {
     runJob(sequential, job, day + "d2\tUS\t2\n", "table").requireSuccess();
     assertThat(backfilled).hasSize(6).isEqualTo(readParts());
     assertThat(directory.resolve("table/tiers/dt=d1/country=%6Eull")).isDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackfillKeepsTheHeaderOfItsTableIfOnlyTheTasksKnowItsColumns(boolean sequential)
+      throws IOException {
+    Path source =
+        Files.writeString(
+            directory.resolve("Hidden.java"),
+            """
+            import dev.millrace.api.*;
+            public class Hidden implements Job<Text, Long> {
+              record Row(long cost) {}
+              public void map(Line line, Emitter<Text, Long> output) { output.emit(line.getText(), 1L); }
+              public void reduce(Text key, Iterable<Long> values, Output output) {
+                Object row = new Row(5);
+                output.write(row);
+              }
+            }
+            """);
+    List<Object> job = List.of(source, "--partition-by", "key");
+    runJob(sequential, List.of(job, "--output-header"), "d1\n", "table").requireSuccess();
+
+    assertThat(runJob(sequential, job, "d2\n", "table/key=d2").stderr())
+        .contains("pass --output-header");
+    assertThat(directory.resolve("table/key=d2")).doesNotExist();
+    runJob(sequential, List.of(job, "--output-header"), "d2\n", "table/key=d2").requireSuccess();
+    runJob(sequential, List.of(job, "--overwrite=all"), "d2\n", "table/key=d2").requireSuccess();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "part-00000.csv, 'column_2\n5\n', pass --output-header",
+    "part-00000, '5\n', pass --output-format tsv"
+  })
+  void aBackfillOverHttpKeepsTheFormatOfItsTable(String fileName, String content, String advice)
+      throws Exception {
+    Path table = directory.resolve("table");
+    Files.writeString(
+        Files.createDirectories(table.resolve("column_1=d1")).resolve(fileName), content);
+    String jobId = "backfill-" + UUID.randomUUID();
+    String submission =
+        """
+        {"id": "%s", "inputUris": ["%s"], "outputUri": "%s/column_1=d2", "program": {"settings": {
+          "streaming.mapper": "cat", "output.format": "CSV",
+          "output.partition-by": "column_1", "output.backfill": "column_1=d2/"}}}
+        """
+            .formatted(jobId, Files.writeString(directory.resolve("input"), "d2\t6\n"), table);
+
+    assertThat(SharedCluster.getClient().postSubmission(submission).statusCode()).isEqualTo(200);
+
+    CommandResult result = SharedCluster.getClient().runCommand("wait", jobId);
+    assertThat(result.stdout() + result.stderr()).contains(advice);
+    assertThat(table.resolve("column_1=d2")).doesNotExist();
   }
 
   @Test

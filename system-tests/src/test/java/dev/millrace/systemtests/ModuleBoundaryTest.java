@@ -103,10 +103,12 @@ class ModuleBoundaryTest {
         .should()
         .accessTargetWhere(
             describe(
-                "it is in storage, and not the pure formatPartName or getStagePrefix",
+                "it is in storage, and not the pure formatPartName, getStagePrefix or buildTaskSettings",
                 access ->
                     access.getTargetOwner().getPackageName().equals("dev.millrace.storage")
-                        && !access.getName().matches("formatPartName|getStagePrefix")))
+                        && !access
+                            .getName()
+                            .matches("formatPartName|getStagePrefix|buildTaskSettings")))
         .check(CLASSES);
   }
 

@@ -10,6 +10,7 @@ import dev.millrace.coordinator.http.api.JobSubmission;
 import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.OutputCalls;
 import dev.millrace.engine.bytecode.OwnClasses;
+import dev.millrace.engine.format.output.BackfillFormatCheck;
 import dev.millrace.engine.format.output.OutputOptions;
 import dev.millrace.engine.javajob.JobClass;
 import dev.millrace.engine.javajob.JobClassLoader;
@@ -19,10 +20,12 @@ import dev.millrace.engine.program.StageSettings;
 import dev.millrace.engine.python.PythonProgram;
 import dev.millrace.engine.table.ColumnNames;
 import dev.millrace.storage.Backfill;
+import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.FileStorage;
 import dev.millrace.storage.pipeline.PipelineGraph;
+import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
 import java.lang.constant.ClassDesc;
 import java.nio.file.Path;
@@ -34,7 +37,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -216,12 +218,14 @@ final class OutputLayout {
       boolean isJava =
           settings.getJobClassName().isPresent()
               || PipelineGraph.fromSettings(settings.values()).isPresent();
-      Predicate<String> isColumnName =
-          name -> columnNames.contains(name) || name.matches("column_\\d+");
-      new BackfillFormatCheck(
-              OutputOptions.fromSettings(settings),
-              isJava && columnNames.isEmpty() ? null : isColumnName)
-          .checkTable(StoragePath.parse(job.outputUri()));
+      try (Storage storage = new RoutingStorage()) {
+        new BackfillFormatCheck(
+                OutputOptions.fromSettings(settings),
+                isJava && columnNames.isEmpty() ? null : columnNames)
+            .checkTable(storage, StoragePath.parse(job.outputUri()));
+      } catch (StorageException _) {
+        // The client needs no access to the output, because the tasks repeat the check.
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.Formats;
 import dev.millrace.cli.support.TemporaryDirectory;
+import dev.millrace.coordinator.http.api.JobSubmission;
 import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.loader.ProgramLoader;
 import dev.millrace.engine.program.JobProgram;
@@ -13,6 +14,7 @@ import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.sequential.SequentialPipeline;
 import dev.millrace.engine.sequential.SequentialRunner;
 import dev.millrace.engine.sequential.SequentialWriter;
+import dev.millrace.storage.Backfill;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
 import dev.millrace.storage.InputSplit;
@@ -32,8 +34,10 @@ import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TimeZone;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +61,15 @@ final class SequentialJob implements SequentialPipeline.Environment, AutoCloseab
 
   SequentialJob(JobDefinition definition) throws IOException {
     this.definition = definition;
-    settings = new JobSettings(definition.program().settings());
+    Map<String, String> values = new TreeMap<>(definition.program().settings());
+    if (definition.outputUri() != null) {
+      values.putAll(
+          Backfill.buildTaskSettings(
+              values,
+              definition.outputUri(),
+              definition.overwrite() == JobSubmission.Overwrite.ALL));
+    }
+    settings = new JobSettings(values);
     try {
       manifest = pinInputs(definition.inputUris());
       splits = planSplits(manifest.files());

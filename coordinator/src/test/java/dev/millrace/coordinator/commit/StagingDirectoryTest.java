@@ -17,7 +17,6 @@ import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.FileStorage;
 import dev.millrace.storage.pipeline.PipelineGraph;
 import dev.millrace.storage.routing.RoutingStorage;
-import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -182,29 +181,6 @@ class StagingDirectoryTest {
 
     assertThat(listed.result())
         .isInstanceOf(isAccepted ? StorageResult.Planned.class : StorageResult.Failed.class);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "backfill-changes-table-format", message = "a backfill without a header")
-  void plansABackfillOnlyWithTheHeaderOfItsTable() throws IOException {
-    Files.writeString(
-        Files.createDirectories(directory.resolve("table/day=1")).resolve("part-00000.csv"),
-        "column_1,column_2\na,1\n");
-    JobRequest.Builder request =
-        JobRequest.newBuilder()
-            .addInputUris(Files.writeString(directory.resolve("input"), "a\n").toString())
-            .setOutputUri(directory.resolve("table/day=2").toString());
-    request
-        .getProgramBuilder()
-        .putSettings("output.format", "CSV")
-        .putSettings("output.backfill", "day=2/");
-
-    var listed =
-        (StorageResult.Listed) runOperation(new StorageOperation.PlanJob(KEY, request.build()));
-
-    assertThat(listed.result())
-        .as("a backfill without a header")
-        .isInstanceOf(StorageResult.Failed.class);
   }
 
   @ParameterizedTest

@@ -1,6 +1,7 @@
 package dev.millrace.engine.table;
 
 import dev.millrace.api.Text;
+import dev.millrace.storage.PartitionValues;
 import dev.millrace.storage.StoragePath;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,7 +75,8 @@ public final class ColumnNames {
     String[] segments = file.toString().split("/", -1);
     for (int index = segments.length - 2; index >= 0; index--) {
       String[] parts = segments[index].split("=", 2);
-      if (parts.length == 2 && normalizeName(HiveNames.unescape(parts[0])).equals(normalizedName)) {
+      if (parts.length == 2
+          && normalizeName(PartitionValues.unescape(parts[0])).equals(normalizedName)) {
         String value = isDuckDbNull(parts[1], file, field) ? null : HiveNames.parseValue(parts[1]);
         var column =
             new ConstantColumn(

@@ -1,16 +1,16 @@
 package dev.millrace.engine.table;
 
+import static dev.millrace.storage.PartitionValues.NULL_VALUE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.api.internal.Utf8;
 import dev.millrace.storage.IncompleteNames;
+import dev.millrace.storage.PartitionValues;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** The spelling of column names and values in {@code COLUMN=VALUE} directories, as in Hive. */
 public final class HiveNames {
-  private static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
-
   private static final String ESCAPED_CHARACTERS = "\"#%'*/:=?\\\u007F{[]^";
 
   private HiveNames() {}
@@ -45,24 +45,6 @@ public final class HiveNames {
 
   /** Returns a directory's value, or null for Hive's spelling of null. */
   static @Nullable String parseValue(String escaped) {
-    return escaped.equals(NULL_VALUE) ? null : unescape(escaped);
-  }
-
-  /** Decodes {@code %XX} as UTF-8 bytes. Any other percent sign stands for itself. */
-  static String unescape(String escaped) {
-    byte[] bytes = escaped.getBytes(UTF_8);
-    int length = 0;
-    for (int index = 0; index < bytes.length; index++) {
-      if (bytes[index] == '%'
-          && index + 2 < bytes.length
-          && HexFormat.isHexDigit(bytes[index + 1])
-          && HexFormat.isHexDigit(bytes[index + 2])) {
-        int high = HexFormat.fromHexDigit(bytes[++index]);
-        bytes[length++] = (byte) (high << 4 | HexFormat.fromHexDigit(bytes[++index]));
-      } else {
-        bytes[length++] = bytes[index];
-      }
-    }
-    return Utf8.isValid(bytes, 0, length) ? new String(bytes, 0, length, UTF_8) : escaped;
+    return escaped.equals(NULL_VALUE) ? null : PartitionValues.unescape(escaped);
   }
 }

@@ -108,6 +108,17 @@ public final class ClusterClient {
     return Polling.waitFor("a leader answers", this::findMetrics);
   }
 
+  /** Submits a job to the leader, without the checks of the command line. */
+  public HttpResponse<String> postSubmission(String json) throws IOException, InterruptedException {
+    var _ = getMetrics(); // Finds the leader.
+    return http.send(
+        HttpRequest.newBuilder(URI.create(urls.get(leaderIndex) + "/api/v1/jobs"))
+            .header("Authorization", "Bearer " + token)
+            .POST(HttpRequest.BodyPublishers.ofString(json))
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+
   /** Returns the index of the URL that last answered a query. */
   public int getLastLeaderIndex() {
     return leaderIndex;

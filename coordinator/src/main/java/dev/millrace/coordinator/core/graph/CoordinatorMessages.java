@@ -7,10 +7,13 @@ import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.protocol.message.RemoveJob;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.VerifyMode;
+import dev.millrace.storage.Backfill;
 import java.util.List;
+import java.util.Map;
 
 /** Builds what a worker needs to know about a job and its attempts. */
 public final class CoordinatorMessages {
@@ -19,11 +22,19 @@ public final class CoordinatorMessages {
   static DefineJob.Builder buildDefinition(JobLedger ledger) {
     JobRequest request = ledger.getRequest();
     JobPlan plan = ledger.getPlan();
+    Map<String, String> backfillSettings =
+        Backfill.buildTaskSettings(
+            request.getProgram().getSettingsMap(),
+            plan.getOutputUri(),
+            plan.getOverwrite() == OverwriteMode.OVERWRITE_ALL);
     return DefineJob.newBuilder()
         .setJob(ledger.getKey())
         .setJobId(request.getJobId())
         .setUser(request.getUser())
-        .setProgram(request.getProgram())
+        .setProgram(
+            backfillSettings.isEmpty()
+                ? request.getProgram()
+                : request.getProgram().toBuilder().putAllSettings(backfillSettings).build())
         .setMapCount(plan.getSplitsCount())
         .setReducerCount(plan.getReducerCount())
         .setAttemptDirectoryUri(plan.getAttemptDirectoryUri())

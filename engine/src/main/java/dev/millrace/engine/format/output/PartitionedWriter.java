@@ -12,8 +12,7 @@ import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.table.ColumnNames;
 import dev.millrace.engine.table.HiveNames;
-import dev.millrace.storage.Backfill;
-import dev.millrace.storage.IncompleteNames;
+import dev.millrace.storage.Storage;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -39,7 +38,7 @@ final class PartitionedWriter implements RowWriter {
   }
 
   private final List<String> partitionNames;
-  private final String backfilledPartition;
+  private final BackfillTable table;
   private final int[] partitionIndexes;
   private final int[] storedIndexes;
   private final TableSchema storedSchema;
@@ -58,13 +57,19 @@ final class PartitionedWriter implements RowWriter {
       List<String> partitionNames,
       PartitionStore store,
       FileOpener opener,
+      Storage storage,
       TaskContext context) {
     this.partitionNames = partitionNames;
     this.store = store;
     this.opener = opener;
     this.context = context;
-    backfilledPartition = Backfill.getPartition(context.getStage().settings().values());
     partitionIndexes = partitionNames.stream().mapToInt(name -> findColumn(schema, name)).toArray();
+    table =
+        new BackfillTable(
+            context.getStage().settings(),
+            Arrays.stream(partitionIndexes)
+                .mapToObj(index -> schema.columns().get(index).type())
+                .toList());
     storedIndexes =
         IntStream.range(0, schema.names().size())
             .filter(index -> Arrays.stream(partitionIndexes).noneMatch(other -> other == index))
@@ -77,6 +82,7 @@ final class PartitionedWriter implements RowWriter {
         new TableSchema(
             Arrays.stream(storedIndexes).mapToObj(schema.names()::get).toList(),
             Arrays.stream(storedIndexes).mapToObj(schema.columns()::get).toList());
+    table.checkTable(storage, schema);
   }
 
   @Override
@@ -109,7 +115,7 @@ final class PartitionedWriter implements RowWriter {
 
   private void writeFile(String directory, Partition partition) {
     try {
-      RowWriter file = opener.openFile(removeBackfilledPartition(directory), storedSchema);
+      RowWriter file = opener.openFile(table.getRelativeDirectory(directory), storedSchema);
       store.drainPartition(
           partition,
           storedSchema.columns(),
@@ -127,20 +133,8 @@ final class PartitionedWriter implements RowWriter {
     }
   }
 
-  /** Counts segments, because the output's name may spell their dots otherwise. */
-  private String removeBackfilledPartition(String directory) {
-    int segmentCount = (int) backfilledPartition.chars().filter(value -> value == '/').count();
-    return directory.split("/", segmentCount + 1)[segmentCount];
-  }
-
   private Partition createPartition(String directory) {
-    if (!IncompleteNames.unescapeDots(directory)
-        .startsWith(IncompleteNames.unescapeDots(backfilledPartition))) {
-      throw new TaskFailure(
-          TaskFailure.Kind.INVALID_JOB,
-          "--output names the partition %s, but a row belongs to %s"
-              .formatted(backfilledPartition, directory));
-    }
+    var _ = table.getRelativeDirectory(directory); // Fails at the first row of another partition.
     if (partitionsByDirectory.size() == MAX_DIRECTORY_COUNT) {
       throw new IllegalArgumentException(
           "--partition-by gives one task more than %d directories, such as %s; choose columns with fewer values"

@@ -176,6 +176,7 @@ public final class TaskOutput implements AutoCloseable {
         options.partitionColumns(),
         store,
         (directory, stored) -> createFileWriter(stored, openFile(directory)),
+        storage,
         context);
   }
 

@@ -1,10 +1,9 @@
-package dev.millrace.cli.run;
+package dev.millrace.engine.format.output;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.engine.format.InputFormat;
 import dev.millrace.engine.format.SplitInput;
-import dev.millrace.engine.format.output.OutputOptions;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskFailure;
@@ -13,32 +12,32 @@ import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
-import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a backfill's options with a file of the partition that it replaces, or else of the last
  * partition beside it.
  *
- * @param isColumnName null if the job's column names are unknown
+ * @param columnNames null if the job's column names are unknown
  */
-record BackfillFormatCheck(OutputOptions options, @Nullable Predicate<String> isColumnName) {
+public record BackfillFormatCheck(OutputOptions options, @Nullable Set<String> columnNames) {
   /** Throws IllegalArgumentException, with a message for the user, if the table's files differ. */
-  void checkTable(StoragePath output) {
-    try (Storage storage = new RoutingStorage()) {
-      Optional<FileStatus> part = Backfill.findTableFile(storage, output);
+  public void checkTable(Storage storage, StoragePath output) throws StorageException {
+    Optional<FileStatus> part = Backfill.findTableFile(storage, output);
+    try {
       if (part.isPresent()) {
         checkFile(storage, part.get());
       }
     } catch (IOException | TaskFailure _) {
-      // The client needs no access to the output, and a backfill may replace a damaged file.
+      // A backfill may replace a damaged file.
     }
   }
 
@@ -57,16 +56,21 @@ record BackfillFormatCheck(OutputOptions options, @Nullable Predicate<String> is
       throw createError(
           file, "another format", "pass --output-format " + format.name().toLowerCase(Locale.ROOT));
     }
-    if (isColumnName == null || (format != InputFormat.TSV && format != InputFormat.CSV)) {
+    if (columnNames == null || (format != InputFormat.TSV && format != InputFormat.CSV)) {
       return;
     }
     List<String> fields = readFirstFields(storage, file, format == InputFormat.CSV ? "," : "\t");
-    if (options.hasHeader() && !fields.isEmpty() && fields.stream().noneMatch(isColumnName)) {
+    if (options.hasHeader() && !fields.isEmpty() && fields.stream().noneMatch(this::isColumnName)) {
       throw createError(file, "no header with the job's columns", "omit --output-header");
     }
-    if (!options.hasHeader() && 2 * fields.stream().filter(isColumnName).count() > fields.size()) {
+    if (!options.hasHeader()
+        && 2 * fields.stream().filter(this::isColumnName).count() > fields.size()) {
       throw createError(file, "a header", "pass --output-header");
     }
+  }
+
+  private boolean isColumnName(String name) {
+    return (columnNames != null && columnNames.contains(name)) || name.matches("column_\\d+");
   }
 
   private static List<String> readFirstFields(Storage storage, InputFile file, String delimiter) {

@@ -1,0 +1,104 @@
+package dev.millrace.cli.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A backfill never leaves two directories for one value of a partition column. */
+class BackfillSpellingTest extends LocalRunFixture {
+  @ParameterizedTest
+  @CsvSource({
+    "int, 7, 7, 07",
+    "long, 7, 7, 7.0",
+    "java.math.BigDecimal, 0.1, 0.1, 0.10",
+    "double, 0.5, 0.5, 5e-1",
+    "boolean, true, true, True",
+    "Kind, CLICK, CLICK, click",
+    "java.time.LocalDate, 2027-01-07, 2027-01-07, 07.01.2027",
+    "java.time.Instant, 2027-01-07T09:00:00Z, 2027-01-07T09%3A00%3A00Z, 2027-01-07 09%3A00%3A00",
+    "java.util.Optional<Long>, '', __HIVE_DEFAULT_PARTITION__, NULL",
+    "String, New York, New York, New%20York"
+  })
+  void replacesThePartitionUnderTheTablesSpelling(
+      String type, String value, String ownSpelling, String tableSpelling) throws IOException {
+    Path table = createTable("part=" + tableSpelling);
+    Path job = writeJob(type, value);
+
+    output = table.resolve("part=" + ownSpelling);
+    assertThat(runJob(job, "--partition-by=part", "--overwrite=all").stderr())
+        .contains("would repeat the partition", "part=" + tableSpelling);
+    output = table.resolve("part=" + tableSpelling);
+    assertThat(runJob(job, "--partition-by=part", "--overwrite").exitCode()).isZero();
+
+    assertThat(listNames(table)).containsExactly("part=" + tableSpelling);
+    assertThat(output.resolve("part-00000")).hasContent("a\t6");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1.10, 1.1", "us, US", "0e1, 0e2", "1, true"})
+  void acceptsDifferentTexts(String value, String otherValue) throws IOException {
+    output = createTable("part=" + otherValue).resolve("part=" + value);
+    assertThat(computeParts(writeJob("String", value), "--partition-by=part"))
+        .containsExactly("a\t6\n");
+  }
+
+  @Test
+  void paddedTextNeedsItsDirectory() throws IOException {
+    Path table = createTable("part=7");
+    Path job = writeJob("String", "007");
+    output = table.resolve("part=7");
+    assertThat(captureError(1, job, "--partition-by=part", "--overwrite")).contains("part=007/");
+    output = table.resolve("part=007");
+    assertThat(captureError(2, job, "--partition-by=part")).contains("create the output directory");
+
+    Files.createDirectory(output);
+    assertThat(computeParts(job, "--partition-by=part", "--overwrite")).containsExactly("a\t6\n");
+  }
+
+  @Test
+  void comparesTheWholePath() throws IOException {
+    Path table = createTable("part=07/site=a");
+    Files.createDirectory(table.resolve("part=7"));
+    Path job = writeJob("int", "7");
+    output = table.resolve("part=7/site=a");
+    assertThat(captureError(2, job, "--partition-by=part,site")).contains("part=07/site=a");
+
+    Files.move(table.resolve("part=07/site=a"), table.resolve("part=07/site=b"));
+    assertThat(computeParts(job, "--partition-by=part,site")).containsExactly("6\n");
+  }
+
+  @Test
+  void replacesAWholeTableThatHasAnotherSpellingAndOrder() throws IOException {
+    output = createTable("site=a/part=07");
+    Path job = writeJob("int", "7");
+    assertThat(runJob(job, "--partition-by=part,site", "--overwrite=all").exitCode()).isZero();
+    assertThat(listNames(output)).containsExactly("part=7");
+  }
+
+  private Path createTable(String partition) throws IOException {
+    Path table = directory.resolve("table");
+    Files.writeString(
+        Files.createDirectories(table.resolve(partition)).resolve("part-00000"), "a\t5\n");
+    return table;
+  }
+
+  private Path writeJob(String type, String value) throws IOException {
+    writeInput("a.csv", "part,site,cost\n" + value + ",a,6\n");
+    return writeFile(
+        "Rows.java",
+        """
+        import dev.millrace.api.*;
+        public class Rows implements Mapper<Rows.Row, Void, Rows.Row> {
+          enum Kind { CLICK, VIEW }
+          record Row(%s part, String site, long cost) {}
+          public void map(Row row, Emitter<Void, Row> output) { output.emit(null, row); }
+        }
+        """
+            .formatted(type));
+  }
+}

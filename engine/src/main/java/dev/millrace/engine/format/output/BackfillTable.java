@@ -1,0 +1,146 @@
+package dev.millrace.engine.format.output;
+
+import dev.millrace.api.Text;
+import dev.millrace.engine.codec.DataType;
+import dev.millrace.engine.codec.TableSchema;
+import dev.millrace.engine.input.StorageFailures;
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.table.TextColumn;
+import dev.millrace.storage.Backfill;
+import dev.millrace.storage.OutputPathChecker;
+import dev.millrace.storage.PartitionValues;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUnavailableException;
+import java.time.DateTimeException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * The table around a backfill's output. A task compares its rows with it, because only a task is
+ * certain both to know their columns and to have the access of the job's user.
+ */
+final class BackfillTable {
+  private final JobSettings settings;
+
+  /** The components of {@link Backfill#SETTING}. */
+  private final List<String> names;
+
+  /** The type of the column that each of {@link #names} holds. */
+  private final List<DataType> types;
+
+  BackfillTable(JobSettings settings, List<DataType> partitionTypes) {
+    this.settings = settings;
+    String partition = Backfill.getPartition(settings.values());
+    names = partition.isEmpty() ? List.of() : List.of(partition.split("/"));
+    types = partitionTypes;
+  }
+
+  /**
+   * Returns the part of a row's {@code directory} below the output.
+   *
+   * @throws TaskFailure if the row belongs to another partition
+   */
+  String getRelativeDirectory(String directory) {
+    String[] parts = directory.split("/", names.size() + 1);
+    if (parts.length <= names.size()
+        || !IntStream.range(0, names.size()).allMatch(index -> isOwnName(index, parts[index]))) {
+      throw new TaskFailure(
+          TaskFailure.Kind.INVALID_JOB,
+          "--output names the partition %s, but a row belongs to %s"
+              .formatted(Backfill.getPartition(settings.values()), directory));
+    }
+    return parts[names.size()];
+  }
+
+  /** Fails if the table has the partition under another name, or files of another format. */
+  void checkTable(Storage storage, TableSchema schema) {
+    Optional<String> uri = settings.getValue(Backfill.OUTPUT_SETTING);
+    if (uri.isEmpty() || names.size() > types.size()) {
+      return;
+    }
+    try {
+      StoragePath output = OutputPathChecker.resolveOutput(storage, StoragePath.parse(uri.get()));
+      if (types.subList(0, names.size()).stream().anyMatch(type -> !holdsText(type))) {
+        Optional<StoragePath> duplicate =
+            Backfill.findDuplicate(storage, output, names.size(), this::isOwnValue);
+        if (duplicate.isPresent()) {
+          throw new IllegalArgumentException(Backfill.describeDuplicate(output, duplicate.get()));
+        }
+      }
+      if (!settings.isEnabled(Backfill.ANY_FORMAT_SETTING)) {
+        new BackfillFormatCheck(OutputOptions.fromSettings(settings), Set.copyOf(schema.names()))
+            .checkTable(storage, output);
+      }
+    } catch (IllegalArgumentException e) {
+      throw new TaskFailure(TaskFailure.Kind.INVALID_JOB, String.valueOf(e.getMessage()), e);
+    } catch (StorageUnavailableException e) {
+      throw StorageFailures.toTaskFailure(e);
+    } catch (StorageException _) {
+      // The job needs no access to the other partitions.
+    }
+  }
+
+  private boolean isOwnName(int index, String name) {
+    return names.get(index).startsWith(name.substring(0, name.indexOf('=') + 1))
+        && isOwnValue(index, PartitionValues.getValue(name));
+  }
+
+  /** Returns whether a reader with the column's type takes {@code value} for the output's. */
+  private boolean isOwnValue(int index, String value) {
+    String own = PartitionValues.getValue(names.get(index));
+    DataType type = unwrapOptional(types.get(index));
+    if (PartitionValues.isSameText(own, value)) {
+      return true;
+    }
+    return !holdsText(type)
+        && (PartitionValues.areNull(own, value)
+            || parseValue(type, own).equals(parseValue(type, value)));
+  }
+
+  /** Returns the text itself if it is no value of {@code type}. */
+  private static Object parseValue(DataType type, String escaped) {
+    String value = PartitionValues.unescape(escaped);
+    Text text = Text.of(value);
+    try {
+      return switch (type.kind()) {
+        case INT, LONG, DECIMAL -> text.parseBigDecimal().stripTrailingZeros();
+        case DOUBLE -> text.parseDouble() + 0.0;
+        case FLOAT -> (float) text.parseDouble() + 0f;
+        case BOOLEAN -> Objects.requireNonNullElse(TextColumn.parseBoolean(value), escaped);
+        case INSTANT -> text.parseInstant();
+        case DATE -> text.parseDate();
+        case BYTES -> value.toLowerCase(Locale.ROOT);
+        case ENUM -> findConstantName(type, value);
+        default -> value;
+      };
+    } catch (IllegalArgumentException | DateTimeException | ArithmeticException _) {
+      return escaped;
+    }
+  }
+
+  private static String findConstantName(DataType type, String value) {
+    List<String> matches =
+        Arrays.stream(type.javaClass().getEnumConstants())
+            .map(constant -> ((Enum<?>) constant).name())
+            .filter(value::equalsIgnoreCase)
+            .toList();
+    return matches.size() == 1 ? matches.getFirst() : value;
+  }
+
+  private static boolean holdsText(DataType type) {
+    DataType.Kind kind = unwrapOptional(type).kind();
+    return kind == DataType.Kind.TEXT || kind == DataType.Kind.STRING;
+  }
+
+  private static DataType unwrapOptional(DataType type) {
+    return type.kind() == DataType.Kind.OPTIONAL ? unwrapOptional(type.getElementType()) : type;
+  }
+}
