@@ -19,6 +19,10 @@ public final class ExecutorJvmOptions {
           "-Duser.language=",
           "-Duser.country=",
           "-XX:-OmitStackTraceInFastThrow",
+          // With loop predication, C2 of JDK 25.0.3 can remove a branch that the program takes
+          // (journal/bug-short-array-read-out-of-bounds.md).
+          "-XX:-UseLoopPredicate",
+          "-XX:-UseProfiledLoopPredicate",
           JdkFields.JVM_OPTION);
 
   private static final List<String> FAILURE_HANDLING =
