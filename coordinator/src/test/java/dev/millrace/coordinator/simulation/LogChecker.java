@@ -59,7 +59,7 @@ final class LogChecker {
     };
   }
 
-  /** Each restart discards committed tasks, so it needs another build or a damaged stage. */
+  /** Each restart discards committed tasks, so it needs other task code or a damaged stage. */
   private void checkRestarts() {
     Map<String, JobSubmitted> submissionsById = new HashMap<>();
     for (LogBatch batch : batches) {
@@ -70,9 +70,9 @@ final class LogChecker {
           JobSubmitted previous = submissionsById.put(job.getRequest().getJobId(), job);
           Invariant.P4_COMMITTED_TASKS_ARE_NOT_RERUN.check(
               record.hasJobSubmitted()
-                  || !job.getBuildId().equals(previous.getBuildId())
+                  || !job.getTaskCodeId().equals(previous.getTaskCodeId())
                   || job.getRecomputationCount() > previous.getRecomputationCount(),
-              () -> job.getRequest().getJobId() + " was restarted under the same build");
+              () -> job.getRequest().getJobId() + " was restarted under the same task code");
         }
       }
     }

@@ -9,7 +9,7 @@ package dev.millrace.coordinator.simulation;
  * @param contended whether jobs have many more partitions than the cluster has slots, and tasks
  *     that take several slots
  * @param pipelines whether each job is a pipeline of two published stages
- * @param upgrades whether nodes change their build while jobs run
+ * @param upgrades how nodes change their build while jobs run
  */
 record Scenario(
     long seed,
@@ -21,7 +21,7 @@ record Scenario(
     boolean largeJobs,
     boolean contended,
     boolean pipelines,
-    boolean upgrades) {
+    Upgrades upgrades) {
   Scenario(
       long seed,
       int workerCount,
@@ -40,7 +40,13 @@ record Scenario(
         largeJobs,
         false,
         false,
-        false);
+        Upgrades.NONE);
+  }
+
+  enum Upgrades {
+    NONE,
+    OTHER_TASK_CODE,
+    SAME_TASK_CODE
   }
 
   enum StepFault {
@@ -58,11 +64,11 @@ record Scenario(
     return withFeatures(true, pipelines, upgrades);
   }
 
-  Scenario withUpgrades() {
-    return withFeatures(contended, pipelines, true);
+  Scenario withUpgrades(Upgrades newUpgrades) {
+    return withFeatures(contended, pipelines, newUpgrades);
   }
 
-  private Scenario withFeatures(boolean contended, boolean pipelines, boolean upgrades) {
+  private Scenario withFeatures(boolean contended, boolean pipelines, Upgrades upgrades) {
     return new Scenario(
         seed,
         workerCount,

@@ -52,7 +52,8 @@ final class SimulatedCoordinator {
   private void startProcess(boolean takeOverAtOnce) {
     SimulatedProcess started = new SimulatedProcess(loop, name);
     process = started;
-    config = CoreConfig.DEFAULT.withBuildId(simulation.upgrades.getInstalledBuildId());
+    String buildId = simulation.upgrades.getInstalledBuildId();
+    config = CoreConfig.DEFAULT.withBuild(buildId, simulation.upgrades.getTaskCodeId(buildId));
     takeoverMillis = takeOverAtOnce ? -1 : loop.getMillis() + TAKEOVER_TIMEOUT_MILLIS;
     Storage storage = new SimulatedStorage(simulation, started);
     started.startThread(

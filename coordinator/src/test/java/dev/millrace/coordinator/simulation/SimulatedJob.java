@@ -172,7 +172,8 @@ final class SimulatedJob {
   }
 
   long computeExpectedDigest(int mapIndex, String buildId) {
-    return MapFingerprint.computeTerm(mapIndex, (id + buildId).hashCode());
+    return MapFingerprint.computeTerm(
+        mapIndex, (id + simulation.upgrades.getTaskCodeId(buildId)).hashCode());
   }
 
   /** A nondeterministic map has three versions, so an old one can recur. */

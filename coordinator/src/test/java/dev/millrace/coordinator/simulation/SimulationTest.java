@@ -61,7 +61,16 @@ class SimulationTest {
     Simulation faultFree =
         new Simulation(
             new Scenario(
-                seed, 2, 2, false, Scenario.StepFault.NONE, -1, false, false, isPipeline, false),
+                seed,
+                2,
+                2,
+                false,
+                Scenario.StepFault.NONE,
+                -1,
+                false,
+                false,
+                isPipeline,
+                Scenario.Upgrades.NONE),
             null);
     faultFree.run();
     assertThat(faultFree.eventCounts).containsKeys(expectedEvents.split(";", -1));
@@ -74,7 +83,16 @@ class SimulationTest {
               stepIndex ->
                   runScenario(
                       new Scenario(
-                          seed, 2, 2, false, fault, stepIndex, false, false, isPipeline, false)));
+                          seed,
+                          2,
+                          2,
+                          false,
+                          fault,
+                          stepIndex,
+                          false,
+                          false,
+                          isPipeline,
+                          Scenario.Upgrades.NONE)));
     }
   }
 
@@ -109,12 +127,28 @@ class SimulationTest {
     Set<String> events =
         LongStream.rangeClosed(1, Long.getLong("simulation.seedCount", 400))
             .parallel()
-            .mapToObj(seed -> Scenario.fromSeed(seed).withUpgrades())
+            .mapToObj(
+                seed -> Scenario.fromSeed(seed).withUpgrades(Scenario.Upgrades.OTHER_TASK_CODE))
             .map(scenario -> runScenario(isPipeline ? scenario.withPipelines() : scenario))
             .flatMap(simulation -> simulation.eventCounts.keySet().stream())
             .collect(Collectors.toSet());
 
     assertThat(events).contains("restarted jobs", "replaced outputs", "jobs COMMITTED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noCommittedTaskRerunsDuringUpgradesThatKeepTheTaskCode(boolean isPipeline) {
+    Set<String> events =
+        LongStream.rangeClosed(1, Long.getLong("simulation.seedCount", 400))
+            .parallel()
+            .mapToObj(
+                seed -> Scenario.fromSeed(seed).withUpgrades(Scenario.Upgrades.SAME_TASK_CODE))
+            .map(scenario -> runScenario(isPipeline ? scenario.withPipelines() : scenario))
+            .flatMap(simulation -> simulation.eventCounts.keySet().stream())
+            .collect(Collectors.toSet());
+
+    assertThat(events).contains("upgrades", "replaced outputs", "jobs COMMITTED");
   }
 
   @Test

@@ -64,10 +64,6 @@ public record CoreConfig(
         || (!taskCodeId.isEmpty() && job.getTaskCodeId().equals(taskCodeId));
   }
 
-  public CoreConfig withBuildId(String newBuildId) {
-    return withBuild(newBuildId, taskCodeId);
-  }
-
   public CoreConfig withBuild(String newBuildId, String newTaskCodeId) {
     return new CoreConfig(
         heartbeatIntervalMillis,
