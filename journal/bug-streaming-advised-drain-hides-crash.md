@@ -1,21 +1,21 @@
-# The advice for unread input hid a crash (partly open)
+# The advice for unread input hid a crash
 
 Found by a model testing the clients. The error said to end the command with `&& cat >/dev/null`. After that, `parse | head` was no longer the last
 pipeline, and a crash of `parse` committed partial output.
 
 **Cause.** Only the last pipeline was checked.
 
-**Fix.** A final `&& cat >/dev/null` counts as one more stage of the pipeline before it. The error and the manual put the `cat` inside the stage:
-`parse | { head && cat >/dev/null; }`.
+**Fix.** A final `&& cat >/dev/null` counts as one more stage of the pipeline before it. Python exits with 1 both in a crash and on a broken pipe, so
+each earlier stage runs in a shell that outlives it and keeps its pipe open. If the pipe has no reader when the stage has failed, the next stage left without
+seeing the end of its input, and its output cannot depend on the failure. The shell then exits with 141, as after a SIGPIPE. It does the same for the
+status 1 of `grep`, `diff` and `test` before a drain, which release 0.3.0 accepted. Pipelines in subshells and functions have the same shells.
 
-**Test.** `CommandRunnerTest.failureEarlyInANestedPipelineFails` and `nestedPipelineKeepsItsMeaning`.
+That also closed `(parse | sort) | head`, in which the SIGPIPE of `sort` had excused a crash of `parse`.
 
-**Cost.** A `grep` without matches now fails such a command too. So does a Python program whose pipe `sed 2q`, `grep -m` or an `exit` in `awk`
-breaks; exempting those would hide their crashes again. The form with braces works.
+**Rejected.** The first fix exempted pipelines with `head`, which hid their crashes, and failed `parse | sed 2q && cat >/dev/null` for the broken pipe
+(streaming-drain-after-sed-quit-fails, a regression that was never released). Moving the `cat` into the stage would make `yes | head` run forever.
 
-**Open.** A pipeline with `head` is exempt, because that form follows the released manual, and a Python `parse` exits with 1 on the broken pipe just as
-in a crash. Moving the `cat` into the stage automatically would make `yes | head` run forever. `CommandRunnerTest.failureBeforeHeadAndADrainFails` is expected to fail.
+**Test.** `CommandRunnerTest.failureBeforeHeadAndADrainFails`, `brokenPipeBeforeSedAndADrainIsNoFailure` and `failureEarlyInANestedPipelineFails`, which
+has the later find streaming-drain-advice-hides-crash (`parse | cut -f 1`).
 
-**Later finds**, by models checking the fix. streaming-drain-advice-hides-crash is this bug, with `parse | cut -f 1`, and is fixed.
-streaming-drain-after-sed-quit-fails is the cost above: a regression against 0.3.0 that stays, because the hidden crash was worse.
-`CommandRunnerTest.brokenPipeBeforeSedAndADrainIsNoFailure` is expected to fail.
+**Cost.** One more process for each such stage. It copies no data. A plain last pipeline runs unchanged.

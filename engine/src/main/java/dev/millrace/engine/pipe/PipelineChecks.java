@@ -19,6 +19,15 @@ final class PipelineChecks {
       "; { millrace_status=$? millrace_stages=${BASH_VERSION+${PIPESTATUS[@]}}; millrace_check %d || :;"
           + " [ \"$millrace_status\" = 0 ] || (exit \"$millrace_status\") && :; } 2>/dev/null";
 
+  /**
+   * Ends a stage, and reports its failure as a SIGPIPE if the next stage has already left, as after
+   * Python's BrokenPipeError. This shell still holds the pipe, so the next stage cannot have left
+   * because of that failure. {@code read -t 0} succeeds on a pipe without a reader.
+   */
+  private static final String STAGE_END =
+      "; { set +x -- $?; [ \"$1\" = 0 ] || ! { %s{ [ -p /dev/stdout ] && read -t 0 <&1; }; }"
+          + " || exit 141; exit \"$1\"; } 2>/dev/null; }";
+
   private final ShellSyntax syntax;
   private final NavigableMap<Integer, String> insertionsByOffset = new TreeMap<>();
   private final Map<Integer, Boolean> isCheckedByDefinitionStart = new HashMap<>();
@@ -62,10 +71,22 @@ final class PipelineChecks {
         hasPipeline |= visitCommand(stages.getFirst());
       } else if (stages.size() > 1) {
         stages.forEach(this::checkCommand);
+        if (!body.equals(syntax.getBody())) {
+          stages.subList(0, stages.size() - 1).forEach(this::acceptBrokenPipe);
+        }
         hasPipeline = true;
       }
     }
     return hasPipeline;
+  }
+
+  private void acceptBrokenPipe(Command stage) {
+    if (!syntax.isDrainedGroup(stage)) {
+      insertPrefix(stage.start(), "{ ");
+      insertText(
+          stage.end(),
+          STAGE_END.formatted(syntax.isDrainedPredicate(stage) ? "[ \"$1\" = 1 ] || " : ""));
+    }
   }
 
   /** Returns whether {@code command} can leave a pipeline's statuses in its shell. */

@@ -13,6 +13,9 @@ import java.util.stream.Stream;
 final class ShellSyntax {
   private static final String WORD_END = "(?=[ \t\n|&;()<>]|\\\\\n|\\z)";
   private static final String SAME_STATUS = "( \"?\\$\\?\"?)?";
+  private static final String PREDICATE =
+      "(?s)((command|exec|env|stdbuf|timeout|xargs) (.* )?)?(\\S*/)?"
+          + "(\\w*grep|rg|diff|cmp|test|\\[|expr|let|which)( .*)?";
   private static final Pattern LIST_END =
       Pattern.compile("\\z|\\)|;;|;&|(\\}|then|elif|else|fi|do|done|esac)" + WORD_END);
   private static final Pattern COMMAND_END = Pattern.compile("\\z|[\n|;)]|&(?!>)");
@@ -70,6 +73,8 @@ final class ShellSyntax {
   private final List<Command> simpleCommands = new ArrayList<>();
   private final Map<String, List<Command>> definitionsByName = new HashMap<>();
   private final List<Body> returningBodies = new ArrayList<>();
+  private final List<Command> drainedGroups = new ArrayList<>();
+  private final List<Command> drainedStages = new ArrayList<>();
   private final Body body;
 
   private ShellSyntax(String text) throws ParseException {
@@ -105,6 +110,16 @@ final class ShellSyntax {
     return (name.contains("$") || name.contains("`"))
         ? definitionsByName.values().stream().flatMap(List::stream).toList()
         : definitionsByName.getOrDefault(ShellWords.removeQuotes(name), List.of());
+  }
+
+  /** Returns whether {@code stage} stands for the whole pipeline before a final drain. */
+  boolean isDrainedGroup(Command stage) {
+    return drainedGroups.contains(stage);
+  }
+
+  /** Returns whether {@code stage} precedes a drain, and its status 1 is an answer, not an error. */
+  boolean isDrainedPredicate(Command stage) {
+    return drainedStages.contains(stage) && matchesWords(List.of(stage), PREDICATE);
   }
 
   private static boolean matchesWords(List<Command> stages, String wordsPattern) {
@@ -150,6 +165,8 @@ final class ShellSyntax {
         int end = drained.getLast().end();
         List<Body> bodies = List.of(new Body(List.of(drained), end));
         var group = new Command(drained.getFirst().start(), end, List.of(), bodies, false);
+        drainedGroups.add(group);
+        drainedStages.addAll(drained);
         stages = List.of(group, stages.getFirst());
       }
       if (operator.equals("&&") || matchesWords(stages, "true|:")) {
@@ -162,16 +179,13 @@ final class ShellSyntax {
 
   /**
    * Returns whether {@code next} only discards the input that {@code stages} left, and so counts as
-   * one more stage. Before {@code head}, a broken pipe can end a program with any status.
+   * one more stage.
    */
   private boolean isDrainAfter(List<Command> stages, List<Command> next) {
     return next.size() == 1
         && text.substring(next.getFirst().start(), next.getFirst().end())
             .matches("cat *> */dev/null")
-        && !stages.isEmpty()
-        && stages.stream()
-            .skip(1)
-            .noneMatch(stage -> matchesWords(List.of(stage), "(\\S*/)?head( .*)?"));
+        && !stages.isEmpty();
   }
 
   /** Returns no stages for a negated pipeline, whose failure is its success. */

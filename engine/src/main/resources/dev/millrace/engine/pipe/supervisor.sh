@@ -17,7 +17,8 @@ done'
 # PipelineChecks calls this at the end of a subshell, stage or function, with the check's number, and
 # $? and PIPESTATUS in variables. A file keeps the hidden failure of the latest such call.
 # millrace_calls has one element for each enclosing function only if all of them were called in a
-# last pipeline.
+# last pipeline. A failure is also hidden if the last stage has lost its reader, which excuses only
+# that stage.
 failure_prefix=$PWD.failure-$$
 printf -v quoted_prefix %q "$failure_prefix"
 check_function='millrace_check() {
@@ -26,10 +27,11 @@ check_function='millrace_check() {
   local millrace_status millrace_failure= millrace_path=${millrace_calls-}
   local millrace_depth=${millrace_path//[0-9]} millrace_file='$quoted_prefix'$millrace_path-$1
   (( ${#millrace_depth} + 1 == ${#FUNCNAME[@]} )) || return 0
-  for millrace_status in "${@:3}"; do
-    (( $2 != 0 || ${!#} != 0 || millrace_status == 0 || millrace_status == 141 )) ||
-      millrace_failure=$millrace_status
-  done
+  if (( $2 == 0 && ${!#} == 0 )) || { [[ -p /dev/stdout ]] && read -t 0 <&1; }; then
+    for millrace_status in "${@:3:$#-3}"; do
+      (( millrace_status == 0 || millrace_status == 141 )) || millrace_failure=$millrace_status
+    done
+  fi
   [[ ! $millrace_failure && ! -s $millrace_file ]] ||
     printf %s "$millrace_failure" >|"$millrace_file" || kill -KILL 0
 }'

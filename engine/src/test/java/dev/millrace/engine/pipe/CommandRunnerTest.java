@@ -8,7 +8,6 @@ import static org.awaitility.Awaitility.await;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
-import dev.millrace.testsupport.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -207,7 +206,7 @@ class CommandRunnerTest {
         "(false | wc -l) || true",
         "count() { true | wc -l; }; sh -ec \"$(declare -f count); count\" | (cat; count >/dev/null)",
         "false | wc -l && cat",
-        "(echo 0; exit 1) | head -n 1 && cat >/dev/null",
+        "(yes 0; exit 1) | head -n 1 && cat >/dev/null",
         "count() { $1 | cat; return; }; run() { \"$@\"; }; run count false; run count 'echo 0'",
         "count() { true | wc -l; }; env -i bash -ec \"$(declare -f count); count\" | (cat; count >/dev/null)",
         "set -e; fail() { true | (exit 4); }; fail || echo $(($? - 4))",
@@ -269,19 +268,40 @@ class CommandRunnerTest {
     assertThat(log.toString(UTF_8)).contains("+ copy x").doesNotContain("millrace");
   }
 
-  @Test
-  @ExpectedFailure(bug = "streaming-advised-drain-hides-crash", message = "to raise a throwable")
-  void failureBeforeHeadAndADrainFails() {
-    assertThatThrownBy(() -> runCommand("sh -c 'exit 1' | head -n 10 && cat >/dev/null"))
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%s | head -n 10 && cat >/dev/null",
+        "%s | grep -v y | head -n 10 && cat >/dev/null",
+        "parse() { %s | head -n 10; }; parse && cat >/dev/null",
+        "%s | { cat; yes; } | head -n 10 && cat >/dev/null",
+        "(%s | { cat; yes; }) | head -n 10 && cat >/dev/null",
+        "(%s | { cat; yes; }) | head -n 10; exit"
+      })
+  void failureBeforeHeadAndADrainFails(String command) {
+    assertThatThrownBy(() -> runCommand(command.formatted("sh -c 'exit 1'")))
         .hasMessageContaining("status 1");
   }
 
-  @Test
-  @ExpectedFailure(bug = "streaming-advised-drain-hides-crash", message = "status 1")
-  void brokenPipeBeforeSedAndADrainIsNoFailure() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%1$s | sed 2q",
+        "%1$s |& head -n 2",
+        "%1$s | awk 'NR > 2 { exit } 1'",
+        "%1$s | %1$s | grep -m 2 .",
+        "(%1$s | %1$s) | sed 2q",
+        "parse() { %1$s | sed 2q; }; parse",
+        "{ %1$s | sed 2q && cat >/dev/null; } | cat",
+        "set -eux; %1$s | sed 2q",
+        "grep y /dev/null | { cat; yes x; } | head -n 2"
+      })
+  void brokenPipeBeforeSedAndADrainIsNoFailure(String command) {
     // Like Python, the writer ignores SIGPIPE and exits with 1.
-    runCommand("sh -c 'trap : PIPE; while echo x; do :; done; exit 1' | sed 2q && cat >/dev/null");
+    String writer = "sh -c 'trap : PIPE; while echo x; do :; done; exit 1'";
+    runCommand(command.formatted(writer) + " && cat >/dev/null");
     assertThat(output.bytes.toString(UTF_8)).isEqualTo("x\nx\n");
+    assertThat(log.toString(UTF_8)).doesNotContain("millrace", "read -t");
   }
 
   @Test
