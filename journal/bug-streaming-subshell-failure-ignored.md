@@ -9,6 +9,10 @@ pipeline, gets one call at its end, which records a hidden failure in a file and
 that does not parse. The parser accepted all 1,072 shell scripts of a Debian machine and of the test cases, and bash printed each of the 1,210
 inserted calls as a command of its own.
 
+Bash also discards the status of `<(command)`, `>(command)` and of the jobs that a plain `wait` awaits. Each of those, and each stage of its last
+pipeline, runs under an EXIT trap that records a failure before the pipe closes. Status 1 is accepted from `grep`, `diff` and tests, and any status once
+the reader has left.
+
 **Rejected.**
 
 - `pipefail` for every command changes which branch `a | grep -q x && b` takes, and fails `sort | head`. Turning it on only where no status is
@@ -17,12 +21,16 @@ inserted calls as a command of its own.
 - DEBUG, RETURN and EXIT traps were the first fix. Bash runs none in an `if` or a loop that is a stage, they
   [could not tell which subshell was last](bug-streaming-earlier-subshell-fails.md), they showed in `set -x` and `set -a`, and a loop that calls a
   function for each of 30,000 lines took 27 s instead of 2 s.
+- A check after the substitution's last command is skipped by `set -e`, and bash 5.2 reports a syntax error for it after a here-document.
 
 **Test.** `CommandRunnerTest.failureEarlyInANestedPipelineFails`, `nestedPipelineKeepsItsMeaning`, `failureEarlyInAPipelineInsideAConditionalStageFails`,
-`failureEarlyInAPipelineAfterAReturnTrapFails` and `traceOfAFunctionShowsOnlyItsOwnCommands`.
+`failureEarlyInAPipelineAfterAReturnTrapFails`, `traceOfAFunctionShowsOnlyItsOwnCommands`, `failureOfASubstitutionOrAwaitedJobFails` and
+`substitutionOrJobKeepsItsMeaning`.
 
 **Cost.** That loop takes 2.1 to 2.3 s, and 1.9 to 2.5 s in release 0.3.0, in three runs each on a loaded machine. The engine has a parser for bash.
+A script in a substitution that exits with 1 on purpose now fails the job, until `|| true` follows it.
 
-**Open.** Bash discards the status of `<(command)` and of a background process, even under `pipefail`, as it does that of `a` in `a; b`. A check
-there cannot tell a crash from normal use: Python's crash and `grep` without a match in `done < <(grep x f)` both exit with 1, and a helper that the
-command kills exits with 143. `StreamingJobTest.failureOfASubstitutionOrBackgroundProcessFails` is expected to fail.
+**Open.** The remaining statuses do not tell a crash from normal use. A job that nothing awaits may be a helper that ends with the attempt, and
+`<(cat optional.tsv 2>/dev/null)` is meant to fail. In a command with `$!` or `kill`, the trap's shell would receive the signal in place of the program.
+The pipelines of a function that a substitution calls are not checked, because its other callers may handle their failures.
+`StreamingJobTest.failureOfAnUnawaitedOrSilencedProcessFails` is expected to fail.

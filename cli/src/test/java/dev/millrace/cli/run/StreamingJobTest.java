@@ -246,10 +246,16 @@ class StreamingJobTest extends LocalRunFixture {
 
   @ParameterizedTest
   @ValueSource(strings = {"cat - <(exit 3)", "cat; (exit 3) & wait"})
-  @ExpectedFailure(bug = "streaming-subshell-failure-ignored", message = "exit code after a crash")
   void failureOfASubstitutionOrBackgroundProcessFails(String mapper) throws IOException {
     writeInput("a", "a\n");
     assertThat(runJob("--mapper", mapper).exitCode()).as("exit code after a crash").isNotZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cat; (exit 3) &", "cat - <(sh -c 'exit 3' 2>/dev/null)"})
+  @ExpectedFailure(bug = "streaming-subshell-failure-ignored", message = "exit code after a crash")
+  void failureOfAnUnawaitedOrSilencedProcessFails(String mapper) throws IOException {
+    failureOfASubstitutionOrBackgroundProcessFails(mapper);
   }
 
   @Test

@@ -99,7 +99,7 @@ public final class CommandRunner {
             "-c",
             SUPERVISOR_SCRIPT,
             "millrace",
-            PipelineChecks.insertChecks(command),
+            PipelineChecks.insertChecks(BackgroundChecks.insertChecks(command)),
             ErrorStreamReader.EXIT_MARKER);
     Process supervisor;
     try {
@@ -111,7 +111,10 @@ public final class CommandRunner {
           e);
     }
     try (var process = new PipedProcess(supervisor, description, context)) {
-      process.exchangeBytes(producer, consumer);
+      process.exchangeBytes(
+          producer,
+          consumer,
+          Path.of(workingDirectory + ".failure-" + supervisor.pid() + ".background"));
     }
   }
 

@@ -83,8 +83,13 @@ final class PipedProcess implements AutoCloseable {
                 createHelper("stderr", this::readErrors)));
   }
 
-  /** Returns when the command has succeeded and its input and output are complete. */
-  void exchangeBytes(PipeProtocol.Producer producer, PipeProtocol.Consumer consumer) {
+  /**
+   * Returns when the command has succeeded and its input and output are complete.
+   *
+   * @param failureFile exists if one of the {@link BackgroundChecks} has failed
+   */
+  void exchangeBytes(
+      PipeProtocol.Producer producer, PipeProtocol.Consumer consumer, Path failureFile) {
     events.add(new InputBlockFree(new ByteBlock())); // writeInput looks one block ahead.
     for (int index = 0; index < BLOCKS_PER_PIPE; index++) {
       events.add(new InputBlockFree(new ByteBlock()));
@@ -102,6 +107,11 @@ final class PipedProcess implements AutoCloseable {
         throw createTimeoutFailure("stderr");
       }
       handleEvent(event.orElseGet(ErrorsClosed::new), producer, consumer);
+    }
+    if (Files.exists(failureFile)) {
+      throw createFailure(
+          "had a process substitution or background job that exited with a status other than 0; if"
+              + " that is intended, end that process's command with '|| true'");
     }
     helpers.add(createHelper("unread-stdin", this::drainInput));
     helpers.getLast().start();

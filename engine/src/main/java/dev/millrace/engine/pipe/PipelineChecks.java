@@ -5,8 +5,6 @@ import dev.millrace.engine.pipe.ShellSyntax.Command;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /**
  * Extends the check of a command's last pipeline to the subshells, compound stages and functions in
@@ -29,7 +27,7 @@ final class PipelineChecks {
           + " || exit 141; exit \"$1\"; } 2>/dev/null; }";
 
   private final ShellSyntax syntax;
-  private final NavigableMap<Integer, String> insertionsByOffset = new TreeMap<>();
+  private final ShellInsertions insertions = new ShellInsertions();
   private final Map<Integer, Boolean> isCheckedByDefinitionStart = new HashMap<>();
   private int checkCount;
 
@@ -39,15 +37,14 @@ final class PipelineChecks {
 
   /** Returns {@code command} with the checks; unchanged if it needs none. */
   static String insertChecks(String command) {
-    var text = new StringBuilder(command);
-    ShellSyntax.parseCommand(command)
-        .ifPresent(
+    return ShellSyntax.parseCommand(command)
+        .map(
             syntax -> {
               var checks = new PipelineChecks(syntax);
               checks.visitBodies(List.of(syntax.getBody()));
-              checks.insertionsByOffset.descendingMap().forEach(text::insert);
-            });
-    return text.toString();
+              return checks.insertions.applyTo(command);
+            })
+        .orElse(command);
   }
 
   /** Returns whether the shell that runs {@code bodies} can end with a pipeline of two stages. */
@@ -56,7 +53,7 @@ final class PipelineChecks {
     for (Body body : bodies) {
       boolean hasPipeline = visitLastPipelines(body);
       if (hasPipeline && body.precedesExit()) {
-        insertText(body.end(), CHECK.formatted(checkCount++));
+        insertions.insertText(body.end(), CHECK.formatted(checkCount++));
       } else {
         endsWithPipeline |= hasPipeline;
       }
@@ -82,8 +79,8 @@ final class PipelineChecks {
 
   private void acceptBrokenPipe(Command stage) {
     if (!syntax.isDrainedGroup(stage)) {
-      insertPrefix(stage.start(), "{ ");
-      insertText(
+      insertions.insertPrefix(stage.start(), "{ ");
+      insertions.insertText(
           stage.end(),
           STAGE_END.formatted(syntax.isDrainedPredicate(stage) ? "[ \"$1\" = 1 ] || " : ""));
     }
@@ -97,12 +94,12 @@ final class PipelineChecks {
     }
     if (callsCheck) {
       // Distinguishes this call from those of the same function outside a last pipeline.
-      insertPrefix(
+      insertions.insertPrefix(
           command.start(), "millrace_calls=${millrace_calls-}-%d ".formatted(checkCount++));
     }
     boolean endsWithPipeline = visitBodies(command.bodies());
     if (endsWithPipeline && command.isSubshell()) {
-      insertText(command.bodies().getFirst().end(), CHECK.formatted(checkCount++));
+      insertions.insertText(command.bodies().getFirst().end(), CHECK.formatted(checkCount++));
       return false;
     }
     return endsWithPipeline;
@@ -111,8 +108,8 @@ final class PipelineChecks {
   /** Checks a stage or a function's body, whose caller sees only one status. */
   private void checkCommand(Command command) {
     if (visitCommand(command)) {
-      insertPrefix(command.start(), "{ ");
-      insertText(command.end(), CHECK.formatted(checkCount++) + "; }");
+      insertions.insertPrefix(command.start(), "{ ");
+      insertions.insertText(command.end(), CHECK.formatted(checkCount++) + "; }");
     }
   }
 
@@ -124,14 +121,5 @@ final class PipelineChecks {
       isCheckedByDefinitionStart.put(definition.start(), checkCount > previousCount);
     }
     return isCheckedByDefinitionStart.getOrDefault(definition.start(), true);
-  }
-
-  private void insertPrefix(int offset, String text) {
-    insertionsByOffset.merge(offset, text, (inner, outer) -> outer + inner);
-  }
-
-  /** Inner commands are visited first, so their closing text stays first at a shared offset. */
-  private void insertText(int offset, String text) {
-    insertionsByOffset.merge(offset, text, String::concat);
   }
 }

@@ -3,9 +3,11 @@ package dev.millrace.engine.pipe;
 import java.text.ParseException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -56,11 +58,12 @@ final class ShellSyntax {
   /**
    * A list of commands, which succeeds with one of {@code lastPipelines} at offset {@code end}.
    *
+   * @param start of the and-or list that has those pipelines
    * @param precedesExit whether an {@code exit} or {@code return} then passes that status on
    */
-  record Body(List<List<Command>> lastPipelines, int end, boolean precedesExit) {
-    Body(List<List<Command>> lastPipelines, int end) {
-      this(lastPipelines, end, false);
+  record Body(List<List<Command>> lastPipelines, int start, int end, boolean precedesExit) {
+    Body(List<List<Command>> lastPipelines, int start, int end) {
+      this(lastPipelines, start, end, false);
     }
 
     boolean isSimpleCommand(String wordsPattern) {
@@ -75,11 +78,16 @@ final class ShellSyntax {
   private final List<Body> returningBodies = new ArrayList<>();
   private final List<Command> drainedGroups = new ArrayList<>();
   private final List<Command> drainedStages = new ArrayList<>();
+  private final List<Integer> testOffsets = new ArrayList<>();
+  private final List<Body> backgroundBodies = new ArrayList<>();
   private final Body body;
+
+  /** The background jobs of the enclosing group, subshell or substitution since its last wait. */
+  private List<Body> runningJobs = new ArrayList<>();
 
   private ShellSyntax(String text) throws ParseException {
     this.text = text;
-    scanner = new ShellScanner(text, () -> parseList(CLOSING_PARENTHESIS));
+    scanner = new ShellScanner(text, this::parseSubstitution);
     body = parseList();
     if (!scanner.isAt(END_OF_TEXT)) {
       throw new ParseException("expected the end of the command", scanner.getOffset());
@@ -112,6 +120,31 @@ final class ShellSyntax {
         : definitionsByName.getOrDefault(ShellWords.removeQuotes(name), List.of());
   }
 
+  /** Returns the process substitutions and the jobs that a plain wait awaits, inner ones first. */
+  List<Body> getBackgroundBodies() {
+    return backgroundBodies;
+  }
+
+  /** Returns whether status 1 of the commands between two offsets may be an answer. */
+  boolean hasPredicate(int start, int end) {
+    return hasPredicate(start, end, new HashSet<>());
+  }
+
+  private boolean hasPredicate(int start, int end, Set<Integer> visitedStarts) {
+    return testOffsets.stream().anyMatch(offset -> offset >= start && offset < end)
+        || simpleCommands.stream()
+            .filter(command -> command.start() >= start && command.end() <= end)
+            .anyMatch(
+                command ->
+                    matchesWords(List.of(command), PREDICATE)
+                        || listDefinitions(command).stream()
+                            .anyMatch(
+                                function ->
+                                    visitedStarts.add(function.start())
+                                        && hasPredicate(
+                                            function.start(), function.end(), visitedStarts)));
+  }
+
   /** Returns whether {@code stage} stands for the whole pipeline before a final drain. */
   boolean isDrainedGroup(Command stage) {
     return drainedGroups.contains(stage);
@@ -130,6 +163,22 @@ final class ShellSyntax {
     return Pattern.compile("(" + alternatives + ")" + WORD_END);
   }
 
+  private void parseSubstitution(boolean isProcessSubstitution) throws ParseException {
+    Body list = parseGroup(CLOSING_PARENTHESIS);
+    if (isProcessSubstitution) {
+      backgroundBodies.add(list);
+    }
+  }
+
+  /** Parses a list that may run in another shell than the background jobs around it. */
+  private Body parseGroup(Pattern terminator) throws ParseException {
+    List<Body> outerJobs = runningJobs;
+    runningJobs = new ArrayList<>();
+    Body list = parseList(terminator);
+    runningJobs = outerJobs;
+    return list;
+  }
+
   private Body parseList(Pattern terminator) throws ParseException {
     Body list = parseList();
     scanner.expectToken(terminator);
@@ -137,17 +186,18 @@ final class ShellSyntax {
   }
 
   private Body parseList() throws ParseException {
-    var last = new Body(List.of(), scanner.getOffset());
+    var last = new Body(List.of(), scanner.getOffset(), scanner.getOffset());
     for (scanner.skipNewlines(); !scanner.isAt(LIST_END); scanner.skipNewlines()) {
       Body next = parseAndOrList();
       if (next.isSimpleCommand("return" + SAME_STATUS)) {
-        returningBodies.add(new Body(last.lastPipelines(), last.end(), true));
+        returningBodies.add(new Body(last.lastPipelines(), last.start(), last.end(), true));
       } else if (next.isSimpleCommand("exit" + SAME_STATUS)) {
-        next = new Body(last.lastPipelines(), last.end(), true);
+        next = new Body(last.lastPipelines(), last.start(), last.end(), true);
       }
       last = next;
       if (scanner.readToken(SEPARATOR).equals("&")) {
-        last = new Body(List.of(), last.end());
+        runningJobs.add(last);
+        last = new Body(List.of(), last.end(), last.end());
       }
     }
     return last;
@@ -155,6 +205,7 @@ final class ShellSyntax {
 
   /** In {@code a || b} either side can be last, but {@code a || true} ignores any failure. */
   private Body parseAndOrList() throws ParseException {
+    int start = scanner.findTokenStart();
     List<List<Command>> lastPipelines = new ArrayList<>(List.of(parsePipeline()));
     while (scanner.isAt(AND_OR)) {
       String operator = scanner.readToken(AND_OR);
@@ -163,7 +214,7 @@ final class ShellSyntax {
       if (operator.equals("&&") && isDrainAfter(lastPipelines.getLast(), stages)) {
         List<Command> drained = lastPipelines.getLast();
         int end = drained.getLast().end();
-        List<Body> bodies = List.of(new Body(List.of(drained), end));
+        List<Body> bodies = List.of(new Body(List.of(drained), drained.getFirst().start(), end));
         var group = new Command(drained.getFirst().start(), end, List.of(), bodies, false);
         drainedGroups.add(group);
         drainedStages.addAll(drained);
@@ -174,7 +225,7 @@ final class ShellSyntax {
       }
       lastPipelines.add(stages);
     }
-    return new Body(lastPipelines, scanner.getOffset());
+    return new Body(lastPipelines, start, scanner.getOffset());
   }
 
   /**
@@ -194,6 +245,9 @@ final class ShellSyntax {
     while (scanner.isAt(PIPELINE_PREFIX)) {
       isNegated |= scanner.readToken(PIPELINE_PREFIX).equals("!");
     }
+    if (isNegated) {
+      testOffsets.add(scanner.findTokenStart());
+    }
     List<Command> stages = new ArrayList<>(List.of(parseStage()));
     while (scanner.skipToken(PIPE)) {
       scanner.skipNewlines();
@@ -207,6 +261,9 @@ final class ShellSyntax {
     String keyword = scanner.skipArithmetic() ? "((" : scanner.readToken(COMPOUND_START);
     if (keyword.isEmpty()) {
       return parseSimpleCommand(start);
+    }
+    if (keyword.equals("((") || keyword.equals("[[")) {
+      testOffsets.add(start);
     }
     List<Body> bodies = parseCompoundCommand(keyword);
     skipRedirections();
@@ -226,6 +283,10 @@ final class ShellSyntax {
     }
     if (scanner.getOffset() <= start) {
       throw new ParseException("expected a command", start);
+    }
+    if (words.equals(List.of("wait"))) {
+      backgroundBodies.addAll(runningJobs);
+      runningJobs.clear();
     }
     simpleCommands.add(new Command(start, scanner.getOffset(), words, List.of(), false));
     return simpleCommands.getLast();
@@ -257,8 +318,8 @@ final class ShellSyntax {
   private List<Body> parseCompoundCommand(String keyword) throws ParseException {
     List<Body> bodies = new ArrayList<>();
     switch (keyword) {
-      case "(" -> bodies.add(parseList(CLOSING_PARENTHESIS));
-      case "{" -> bodies.add(parseList(GROUP_END));
+      case "(" -> bodies.add(parseGroup(CLOSING_PARENTHESIS));
+      case "{" -> bodies.add(parseGroup(GROUP_END));
       case "if" -> {
         do {
           parseList(THEN);

@@ -40,6 +40,16 @@ if [[ $1 == *millrace_check* ]]; then
   export -f millrace_check # Also for a function that the command exports.
 fi
 
+# BackgroundChecks calls this with the status of a process substitution or background job, and the
+# highest status that is no failure. PipedProcess looks for the file when the output is complete.
+if [[ $1 == *millrace_record* ]]; then
+  eval 'millrace_record() {
+    (( $1 <= $2 || $1 == 141 )) || { [[ -p /dev/stdout ]] && read -t 0 <&1; } ||
+      : >>'"$quoted_prefix"'.background || kill -KILL 0
+  }'
+  export -f millrace_record
+fi
+
 set -m
 "$BASH" -c "$1$check_pipeline" bash <&0 &
 command_pid=$!

@@ -192,7 +192,7 @@ class CommandRunnerTest {
         "copy() { cat | cat; }; run() { trap 'echo 0' RETURN INT; (copy); }; run | cat",
         "count=$(false | wc -l) && echo $count",
         "count() { (false | wc -l); }; echo $(count)",
-        "cat <(false | wc -l)",
+        "cat <(grep x /dev/null | wc -l)",
         "(false | wc -l; true)",
         "(false | wc -l; exit 0)",
         "count() { false | wc -l; return 0; }; count",
@@ -302,6 +302,65 @@ class CommandRunnerTest {
     runCommand(command.formatted(writer) + " && cat >/dev/null");
     assertThat(output.bytes.toString(UTF_8)).isEqualTo("x\nx\n");
     assertThat(log.toString(UTF_8)).doesNotContain("millrace", "read -t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "cat <(%s)",
+        "cat <(exec %s)",
+        "cat <(%s || exit 1)",
+        "cat <(%s; exit)",
+        "cat <(cd . && %s && true)",
+        "join <(%s | sort) <(true | sort)",
+        "cat <(grep x /dev/null | %s | grep y)",
+        "cat <(cat <( (%s | sort) ))",
+        "cat <(if true; then %s | sort; fi)",
+        "while read -r line; do :; done < <(%s)",
+        "echo a | tee >(cat >/dev/null; %s)",
+        "parse() { %s; }; : \"$(cat <(parse))\"",
+        "cat <(\n  %s <<END # )\n)\nEND\n)",
+        "%s & true & wait",
+        "for name in a b; do %s | sort >$name & done; wait; cat a b",
+        "set -e; (%s >file & wait) | cat"
+      })
+  void failureOfASubstitutionOrAwaitedJobFails(String command) {
+    remainingLineCount = 0;
+    assertThatThrownBy(() -> runCommand(command.formatted("sh -c 'exit 1'")))
+        .hasMessageContaining("process substitution or background job");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "wc -l < <(grep y)",
+        "wc -l < <(cat | xargs -r grep -h y /dev/null 2>/dev/null)",
+        "filter() { LC_ALL=C grep y; }; cat | wc -l < <(filter)",
+        "wc -l < <(while read -r line; do [[ $line == y ]] && echo y; done)",
+        "wc -l < <(cat >/dev/null; ! true)",
+        "wc -l < <(cat absent 2>/dev/null)",
+        "wc -l < <(false || true)",
+        "wc -l < <(false | cat || true)",
+        "head -n 1 <(yes 0)",
+        "head -n 1 <(sh -c 'trap : PIPE; while echo 0; do :; done; exit 1' | cat)",
+        "echo 0 >file; cat <(< file) <( ) | sort -u | sed /^$/d; [ -s file ]",
+        "echo 0 2> >(grep -v noise >&2)",
+        "cat <(exit 3); wait $!; echo $(($? - 3))",
+        "sed s/x/0/ <&0 & wait",
+        "sed s/x/0/ <&0 | cat & wait",
+        "sleep 1000 & kill %1; wait; echo 0",
+        "false & wait $! || echo 0",
+        "(sleep 1000 >/dev/null 2>&1 &); echo 0 & wait",
+        "sleep 1000 >/dev/null 2>&1 & (echo 0 & wait)",
+        "set -euo pipefail; wc -l < <(grep y | sort)",
+        "show() { cat <(echo $1 | cat); }; env -i bash -c \"$(declare -f show); show 0\"",
+        "set -- 0; set -x; cat <(echo $1 | cat)"
+      })
+  void substitutionOrJobKeepsItsMeaning(String command) {
+    remainingLineCount = 1;
+    runCommand(command);
+    assertThat(output.bytes.toString(UTF_8)).isEqualTo("0\n");
+    assertThat(log.toString(UTF_8)).doesNotContain("millrace");
   }
 
   @Test
