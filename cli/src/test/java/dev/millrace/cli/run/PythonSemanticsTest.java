@@ -356,15 +356,98 @@ class PythonSemanticsTest extends LocalRunFixture {
   }
 
   @Test
-  @ExpectedFailure(bug = "python-set-sort-misses-ties", message = "distinct pickles")
   void cyclicSetHasOnePickle() throws IOException {
     assertOnePickle("link_users(users[:8])");
   }
 
   @Test
-  @ExpectedFailure(bug = "python-set-sort-misses-ties", message = "distinct pickles")
   void objectsThatDifferOnlyByTheirSetsHaveOnePickle() throws IOException {
     assertOnePickle("(set(users), set(users[:100]))");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "python-set-sort-misses-ties", message = "distinct pickles")
+  void objectsThatDifferOnlyByWhatTheyShareHaveOnePickle() throws IOException {
+    assertOnePickle("pair_users(users)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"REFUND", "Kinds.SALE", "TAGS['left']", "RIGHT", "SLOTTED", "get_shipped()"})
+  void constantWithoutEqualityKeepsItsIdentity(String constant) throws IOException {
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            class Tag:
+                def __init__(self, name): self.name = name
+            class Slotted:
+                __slots__ = "name",
+            class Kinds:
+                SALE = object()
+            REFUND, OTHER = object(), object()
+            TAGS, RIGHT, SLOTTED = {"left": Tag("left")}, Tag("right"), Slotted()
+            def get_shipped():
+                import shipped
+                return shipped.MISSING
+            def map(line):
+                for value in %1$s, OTHER, Tag("right"), object():
+                    yield line, (value, {value, OTHER, Tag("other")})
+            def combine(key, values): return list(values)
+            def reduce(key, values): return sum((value is %1$s) + (%1$s in items) for value, items in values)
+            """
+                .formatted(constant));
+    assertThat(computeParts(job, "--file", writeFile("shipped.py", "MISSING = object()\n")))
+        .containsExactly("x\t2\n");
+  }
+
+  @Test
+  void globalThatMapChangesArrivesWithItsEmittedState() throws IOException {
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            class Total:
+                def __init__(self): self.amount = 0
+            total = Total()
+            def map(line):
+                for amount in 0, 5, 7:
+                    total.amount = amount
+                    yield line, total
+            def reduce(key, values): return [value.amount for value in values]
+            """);
+    assertThat(computeParts(job)).containsExactly("x\t0\nx\t5\nx\t7\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "campaign country, cost event_count, false",
+    "country campaign, eventCount cost, false",
+    "campaign country, event_count cost, true",
+    "first second, count total, true"
+  })
+  void namedtupleMustNotFillAColumnWithTheFieldOfAnother(
+      String keyFields, String valueFields, boolean isValid) throws IOException {
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            from collections import namedtuple
+            OUTPUT_COLUMNS = {"campaign": str, "country": str, "event_count": int, "cost": int}
+            Key, Totals = namedtuple("Key", "%s"), namedtuple("Totals", "%s")
+            def map(line): yield Key("c1", "US"), Totals(2, 500)
+            def reduce(key, values): return next(values)
+            """
+                .formatted(keyFields, valueFields));
+    for (int reducerCount = 0; reducerCount <= 1; reducerCount++) {
+      if (isValid) {
+        assertThat(computeParts(job, "--reducers", reducerCount))
+            .containsExactly("c1\tUS\t2\t500\n");
+      } else {
+        assertThat(captureError(1, job, "--reducers", reducerCount))
+            .contains("order the fields like OUTPUT_COLUMNS");
+      }
+    }
   }
 
   @Test
@@ -514,6 +597,10 @@ class PythonSemanticsTest extends LocalRunFixture {
                 for index, user in enumerate(users):
                     user.index, user.others = index, set(users) - {user}
                 return users[0]
+            def pair_users(users):
+                for first, second in zip(users[::2], users[1::2]):
+                    first.account = second.account = User()
+                return set(users)
             def map(line):
                 lists = [[User() for _ in range(200)] for _ in range(10)]
                 yield line, len({pickle_value(%s) for users in lists})

@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
  */
 final class BackgroundChecks {
   /** Opens two subshells. The trap runs also under {@code set -e}, and replaces no other trap. */
+  @SuppressWarnings("InlineFormatString") // The constant has its own documentation.
   private static final String CHECK =
       "( { trap '{ millrace_record $? %d || :; } 2>/dev/null' EXIT; } 2>/dev/null; ( ";
 
@@ -50,7 +51,8 @@ final class BackgroundChecks {
 
   private void checkBody(Body body) {
     // A substitution of only a redirection, <(< file), copies the file.
-    if (!body.lastPipelines().isEmpty() && !(body.isSimpleCommand("") && text.startsWith("<", body.start()))) {
+    if (!body.lastPipelines().isEmpty()
+        && !(body.isSimpleCommand("") && text.startsWith("<", body.start()))) {
       checkStages(body);
       insertCheck(body.start(), body.end());
     }

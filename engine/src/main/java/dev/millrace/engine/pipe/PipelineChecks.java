@@ -22,6 +22,7 @@ final class PipelineChecks {
    * Python's BrokenPipeError. This shell still holds the pipe, so the next stage cannot have left
    * because of that failure. {@code read -t 0} succeeds on a pipe without a reader.
    */
+  @SuppressWarnings("InlineFormatString") // The constant has its own documentation.
   private static final String STAGE_END =
       "; { set +x -- $?; [ \"$1\" = 0 ] || ! { %s{ [ -p /dev/stdout ] && read -t 0 <&1; }; }"
           + " || exit 141; exit \"$1\"; } 2>/dev/null; }";

@@ -150,7 +150,9 @@ final class ShellSyntax {
     return drainedGroups.contains(stage);
   }
 
-  /** Returns whether {@code stage} precedes a drain, and its status 1 is an answer, not an error. */
+  /**
+   * Returns whether {@code stage} precedes a drain, and its status 1 is an answer, not an error.
+   */
   boolean isDrainedPredicate(Command stage) {
     return drainedStages.contains(stage) && matchesWords(List.of(stage), PREDICATE);
   }

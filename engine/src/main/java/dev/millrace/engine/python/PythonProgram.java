@@ -48,11 +48,13 @@ public final class PythonProgram implements JobProgram {
           "millrace_context.py",
           "millrace_csv.py",
           "millrace_frames.py",
+          "millrace_graph.py",
           "millrace_hash.py",
           "millrace_loader.py",
           "millrace_modules.py",
           "millrace_pickle.py",
-          "millrace_rows.py");
+          "millrace_rows.py",
+          "millrace_sentinels.py");
 
   private final JobSettings settings;
   private final JobParameters parameters;

@@ -33,6 +33,15 @@ class NormalizedKey(bytes):
     """The encoding of a key that decode_key cannot restore, such as 1.0, which is encoded as 1."""
 
 
+class _NamedKey(tuple):
+    """The converted components of a namedtuple, with its field names."""
+
+    def __new__(cls, components, field_names):
+        key = super().__new__(cls, components)
+        key._fields = field_names
+        return key
+
+
 class UnsupportedKeyError(TypeError):
     """A key's class cannot be shuffled, which is a fault of the job and not of a record."""
 
@@ -94,7 +103,8 @@ def _check_equality(key_type):
 def convert_key(key):
     """Returns key with the built-in types as which it is sorted, and written after reduce."""
     if isinstance(key, tuple):
-        return tuple(map(convert_key, key))
+        components = tuple(map(convert_key, key))
+        return _NamedKey(components, key._fields) if hasattr(key, "_fields") else components
     if isinstance(key, (str, int, float, bytes)) and type(key) is not bool:
         return _convert_to_base_type(key)
     return convert_numpy_scalar(key) if is_numpy_scalar(key) else key

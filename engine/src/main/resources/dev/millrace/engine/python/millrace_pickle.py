@@ -8,6 +8,8 @@ import io
 import pickle
 import re
 
+from millrace_sentinels import Sentinels
+
 # Fixed, so that the shuffled bytes do not depend on the interpreter's default. Earlier protocols
 # drop the fold of a datetime.
 PICKLE_PROTOCOL = 4
@@ -19,10 +21,11 @@ _SET_OPCODES = re.compile(b"[%c%c]%b" % (_EMPTY_SET, _FROZENSET, pickle.MEMOIZE)
 _IDENTITY_HASHED_OPCODES = re.compile(
     b"%b|%b[\x7f\xff]\xf8" % (pickle.STACK_GLOBAL, pickle.BINFLOAT)
 )
+SENTINELS = Sentinels(PICKLE_PROTOCOL)
 
 
 def pickle_value(value):
-    """Like pickle.dumps, but sorts the sets whose elements may be hashed by their addresses."""
+    """Like pickle.dumps, but names sentinels, and sorts sets that may be in the order of addresses."""
     data = pickle.dumps(value, PICKLE_PROTOCOL)
     if (
         (_EMPTY_SET in data or _FROZENSET in data)
@@ -31,8 +34,14 @@ def pickle_value(value):
     ) or (_STACK_GLOBAL in data and _names_set_subclass(data, set, frozenset) and _needs_sorting(value)):
         try:
             return _pickle_with(_SetSortingPickler, value)
-        except RecursionError:  # The elements of a cyclic set have no sort key.
+        except RecursionError:  # The elements of a cyclic set have no complete pickle.
             pass
+        try:
+            return _pickle_with(_CyclicSetSortingPickler, value)
+        except RecursionError:  # The native pickler allows more depth.
+            pass
+    if _STACK_GLOBAL in data and SENTINELS.may_occur_in(data):
+        return _pickle_with(pickle.Pickler, value)
     return data
 
 
@@ -70,7 +79,11 @@ def pickle_key(key):
 
 def _pickle_with(pickler_class, value):
     file = io.BytesIO()
-    pickler_class(file, PICKLE_PROTOCOL).dump(value)
+    pickler = pickler_class(file, PICKLE_PROTOCOL)
+    SENTINELS.scan_modules()
+    if SENTINELS.reducers_by_type:
+        pickler.dispatch_table = {**copyreg.dispatch_table, **SENTINELS.reducers_by_type}
+    pickler.dump(value)
     return file.getvalue()
 
 
@@ -143,26 +156,40 @@ def _is_pickled_as_set(item):
     )
 
 
-class _SetOmittingPickler(pickle._Pickler):
-    def reducer_override(self, item):
-        return (int, (len(item),)) if _is_pickled_as_set(item) else NotImplemented
-
-
-class _SetSortingPickler(pickle._Pickler):  # The native pickler has no hook for sets.
+class _RankingPickler(pickle._Pickler):  # The native pickler has no hook for sets.
     def dump(self, value):
-        self.value, self.outer_memo = value, None
+        self.value, self.ranks = value, None
         super().dump(value)
 
+    def get_position(self, element):
+        """Orders equal objects by where they were written, or else by what refers to them."""
+        if self.ranks is None:
+            from millrace_graph import rank_elements  # Deferred: few values need it.
+
+            self.ranks = rank_elements(self.value, PICKLE_PROTOCOL)
+        return self.memo.get(id(element), (-1,))[0], self.ranks.get(id(element), -1)
+
+
+class _CyclicSetSortingPickler(_RankingPickler):
+    """Keeps the order of a set that hashes its elements' state, which may not be loaded yet."""
+
+    def save_set(self, item):
+        if not item or any(type(element).__hash__ is not object.__hash__ for element in item):
+            super().save_set(item)
+            return
+        self.write(pickle.EMPTY_SET)
+        self.memoize(item)
+        self.write(pickle.MARK)
+        for element in sorted(item, key=self.get_position):
+            self.save(element)
+        self.write(pickle.ADDITEMS)
+
+    dispatch = {**pickle._Pickler.dispatch, set: save_set}
+
+
+class _SetSortingPickler(_RankingPickler):
     def get_sort_key(self, element):
         return _pickle_with(_SetSortingPickler, element)
-
-    def get_position(self, element):
-        """Orders equal objects by where they were written, or else occur outside of all sets."""
-        if self.outer_memo is None:
-            pickler = _SetOmittingPickler(io.BytesIO(), PICKLE_PROTOCOL)
-            pickler.dump(self.value)
-            self.outer_memo = pickler.memo
-        return [memo.get(id(element), (-1,))[0] for memo in (self.memo, self.outer_memo)]
 
     def sort_elements(self, elements):
         keys = {id(element): self.get_sort_key(element) for element in elements}

@@ -117,6 +117,7 @@ class DeclaredColumns:
     def __init__(self, declarations):
         self.columns = [_Column(declaration) for declaration in declarations.split("\n")]
         self.names = [column.name for column in self.columns]
+        self.checked_fields = None
 
     def encode_row(self, key, value):
         """A key or a value that is None has a column only if the row is otherwise too short."""
@@ -135,4 +136,27 @@ class DeclaredColumns:
         row = keys + values
         if len(row) != len(self.columns):
             raise ValueError(f"the row {row!r:.200} does not have the columns {self.names}")
+        if type(keys) is not tuple or type(values) is not tuple:
+            self.check_fields(_list_fields(keys) + _list_fields(values))
         return list(map(_Column.encode_value, self.columns, row))
+
+    def check_fields(self, fields):
+        """Raises ValueError if a namedtuple's field has the name of a column that it does not fill."""
+        if fields != self.checked_fields:
+            names, field_names = (list(map(_normalize_name, item)) for item in (self.names, fields))
+            for index, name in enumerate(field_names):
+                if name and name in names and (name, name) not in zip(names, field_names):
+                    raise ValueError(
+                        f"the namedtuple's field {fields[index]} is at the index of column "
+                        f"{self.names[index]}; order the fields like OUTPUT_COLUMNS, {self.names}"
+                    )
+            self.checked_fields = fields
+
+
+def _list_fields(components):
+    fields = getattr(components, "_fields", ())
+    return tuple(fields) if len(fields) == len(components) else ("",) * len(components)
+
+
+def _normalize_name(name):
+    return re.sub("[-_ ]", "", str(name)).lower()

@@ -32,7 +32,7 @@ from millrace_csv import FileLayout
 from millrace_frames import PendingFrames, ScratchFileError
 from millrace_loader import check_declarations, load_module
 from millrace_modules import InstalledModules
-from millrace_pickle import PICKLING_ERRORS, pickle_key, pickle_value
+from millrace_pickle import PICKLING_ERRORS, SENTINELS, pickle_key, pickle_value
 
 FRAME_HEADER = struct.Struct("<cI")
 RECORD_BOUNDS = struct.Struct("<II")
@@ -158,6 +158,7 @@ class Task:
             function = None if is_absent else self.bind_context(getattr(module, function_name))
         except Exception as error:
             raise TaskFailure(f"Cannot load {job_file}") from error
+        SENTINELS.scan_modules()
         self.installed_modules.record_versions()
         self.commit_counts()
         if phase in ("map-only", "reduce"):

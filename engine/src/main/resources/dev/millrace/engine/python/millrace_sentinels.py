@@ -1,0 +1,98 @@
+"""Keeps the identity of a job's constants, such as REFUND = object(), from map to reduce."""
+
+import copyreg
+import os
+import pickle
+import sys
+
+_SCALAR_TYPES = {type(None), bool, int, float, str, bytes}
+_MAX_DEPTH = 3
+_MAX_CONTAINER_LENGTH = 100  # A larger container holds data, not constants.
+
+
+class Sentinels:
+    """The objects without __eq__ that the job's own modules define when they are imported."""
+
+    def __init__(self, protocol):
+        self.protocol = protocol
+        self.directory = os.getcwd() + os.sep
+        self.scanned_names = set()
+        self.module_count = 0
+        self.entries_by_id = {}  # Each has the object, so that its ID stays in use, and its path.
+        self.reducers_by_type = {}
+        self.class_names = set()
+
+    def scan_modules(self):
+        """Adds the constants of the modules that were imported since the previous call."""
+        if len(sys.modules) != self.module_count:
+            self.module_count = len(sys.modules)
+            for name in sorted(sys.modules.keys() - self.scanned_names):
+                self.scanned_names.add(name)
+                if self._is_own_module(name):
+                    self._scan_items(vars(sys.modules[name]).items(), (name,))
+
+    def may_occur_in(self, data):
+        self.scan_modules()
+        return any(name in data for name in self.class_names) if self.class_names else False
+
+    def _is_own_module(self, name):
+        module = sys.modules.get(name)
+        path = vars(module).get("__file__") if type(module) is type(sys) else None
+        return type(path) is str and (name == "job" or path.startswith(self.directory)) and (
+            "site-packages" not in path
+        )
+
+    def _scan_items(self, items, parent_path):
+        for name, item in list(items):
+            item_type, path = type(item), (*parent_path, name)
+            if item_type in (dict, list, tuple):
+                if len(path) <= _MAX_DEPTH and len(item) <= _MAX_CONTAINER_LENGTH:
+                    children = item.items() if item_type is dict else enumerate(item)
+                    self._scan_items([pair for pair in children if type(pair[0]) in (str, int)], path)
+            elif item_type is type:
+                if len(path) <= _MAX_DEPTH and self._is_own_module(item.__module__):
+                    self._scan_items(vars(item).items(), path)
+            elif item_type is object or self._is_plain_class(item_type):
+                self.entries_by_id.setdefault(id(item), (item, path))
+                self.reducers_by_type[item_type] = self._reduce_instance
+                self.class_names.add(item_type.__name__.encode())
+
+    def _is_plain_class(self, item_type):
+        return (
+            type(item_type) is type
+            and item_type.__eq__ is object.__eq__
+            and item_type.__reduce__ is object.__reduce__
+            and item_type.__reduce_ex__ is object.__reduce_ex__
+            and item_type not in copyreg.dispatch_table
+            and self._is_own_module(item_type.__module__)
+        )
+
+    def _reduce_instance(self, item):
+        reduced = item.__reduce_ex__(self.protocol)
+        if id(item) not in self.entries_by_id or not _has_only_scalars(reduced[2]):
+            return reduced
+        path = self.entries_by_id[id(item)][1]
+        return _load_sentinel, (path, pickle.dumps(item, self.protocol), self.protocol)
+
+
+def _has_only_scalars(state):
+    """The state of an instance with slots is a pair of dicts."""
+    parts = state if type(state) is tuple else (state,)
+    return all(
+        _SCALAR_TYPES.issuperset(map(type, part.values() if type(part) is dict else (part,)))
+        for part in parts
+    )
+
+
+def _load_sentinel(path, data, protocol):
+    """Returns the constant at path, or a copy of the emitted object if their states differ."""
+    try:
+        __import__(path[0])
+        item = sys.modules[path[0]]
+        for name in path[1:]:
+            item = item[name] if type(item) in (dict, list, tuple) else vars(item)[name]
+        if pickle.dumps(item, protocol) == data:
+            return item
+    except (AttributeError, LookupError, TypeError, pickle.PicklingError):
+        pass  # The job has assigned another object to that name.
+    return pickle.loads(data)
