@@ -53,6 +53,7 @@ record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
         OutputPathChecker.resolveOutput(
             storage, StoragePath.parse(job.getSubmission().getRequest().getOutputUri()));
     boolean isSamePath = output.toString().equals(job.getSubmission().getPlan().getOutputUri());
+    Difference outputDifference = Difference.NONE;
     if (job.getCommitted()) {
       Optional<String> identity = storage.findIdentity(output);
       if (identity.isEmpty()) {
@@ -63,9 +64,11 @@ record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
               || job.getOutputIdentity().equals(identity.get()))) {
         return Difference.OUTPUT_CHANGED;
       }
-      Difference difference = new OutputComparator(storage, job, output).findDifference();
-      if (difference != Difference.NONE) {
-        return difference;
+      outputDifference = new OutputComparator(storage, job, output).findDifference();
+      // The advice to verify the output would mislead if the input or the program has changed.
+      if (outputDifference != Difference.NONE
+          && outputDifference != Difference.CONTENT_UNVERIFIABLE) {
+        return outputDifference;
       }
     } else if (!isSamePath) {
       return Difference.OUTPUT_CHANGED;
@@ -78,9 +81,14 @@ record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
       return Difference.UNVERIFIABLE;
     }
     InputManifest manifest = pinInputs(storage, request, scope);
-    return inputDigest.equals(computeDigest(manifest)) && hasSameNamedInputs(request, manifest)
-        ? new ProgramComparator(storage).findDifference(job.getInstalledProgramsList())
-        : Difference.INPUT_CHANGED;
+    if (!inputDigest.equals(computeDigest(manifest)) || !hasSameNamedInputs(request, manifest)) {
+      return Difference.INPUT_CHANGED;
+    }
+    Difference programDifference =
+        new ProgramComparator(storage).findDifference(job.getInstalledProgramsList());
+    return outputDifference == Difference.NONE || programDifference == Difference.PROGRAM_CHANGED
+        ? programDifference
+        : outputDifference;
   }
 
   private boolean hasSameNamedInputs(JobRequest request, InputManifest manifest)

@@ -1,5 +1,10 @@
 package dev.millrace.coordinator.commit;
 
+import dev.millrace.coordinator.core.state.ContentDigest;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.OptionalInt;
+import java.util.Optional;
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult.Difference;
 import dev.millrace.protocol.log.JobEnded;
@@ -31,21 +36,38 @@ record OutputComparator(Storage storage, JobEnded job, StoragePath output) {
    */
   static final long MAX_READ_BYTES = 1L << 30;
 
+  /** Reads files, and returns the difference that they show. */
+  private interface Comparison {
+    Difference compareFiles() throws StorageException;
+  }
+
   Difference findDifference() throws StorageException {
     OutputListing listing = OutputListing.listOutput(storage, output);
-    Map<String, StagedFile> expected = listReportedFiles();
-    if (!job.getOutputDigest().isEmpty()) {
-      Difference difference =
-          job.getOutputDigest().equals(listing.computeDigest())
-              ? compareContent(expected)
-              : Difference.OUTPUT_CHANGED;
-      return difference == Difference.UNVERIFIABLE ? Difference.NONE : difference;
+    Map<String, StagedFile> expected = ContentDigest.listReportedFiles(job);
+    if (job.getOutputDigest().isEmpty()) {
+      // The log is of version 1 or 2, or was restored from before the commit. Only the content can
+      // then show that the files are the committed ones.
+      if (!isReportComplete(expected)) {
+        return Difference.UNVERIFIABLE;
+      }
+      if (!hasSameLengths(listing, expected)) {
+        return Difference.OUTPUT_CHANGED;
+      }
+      return isLarge() ? Difference.UNVERIFIABLE : runComparison(() -> compareContent(expected));
     }
-    // The log is of version 1 or 2, or was restored from before the commit.
-    if (!isReportComplete(expected)) {
-      return Difference.UNVERIFIABLE;
+    if (!job.getOutputDigest().equals(listing.computeDigest())) {
+      return Difference.OUTPUT_CHANGED;
     }
-    return hasSameLengths(listing, expected) ? compareContent(expected) : Difference.OUTPUT_CHANGED;
+    List<String> paths =
+        listing.files().entrySet().stream()
+            .filter(file -> !file.getValue().status().isHidden())
+            .map(Map.Entry::getKey)
+            .toList();
+    Difference difference =
+        runComparison(() -> expected.isEmpty() ? compareDigest(paths) : compareContent(expected));
+    return difference == Difference.CONTENT_UNVERIFIABLE && areUntouched(paths)
+        ? Difference.NONE
+        : difference;
   }
 
   private static boolean hasSameLengths(OutputListing listing, Map<String, StagedFile> expected) {
@@ -61,16 +83,6 @@ record OutputComparator(Storage storage, JobEnded job, StoragePath output) {
                 });
   }
 
-  private Map<String, StagedFile> listReportedFiles() {
-    Map<String, StagedFile> files = new TreeMap<>();
-    for (PartitionSummary partition : job.getPartitionsList()) {
-      for (StagedFile file : partition.getOutputsList()) {
-        files.put(new StorageOperation.WinnerFile(partition.getIndex(), file, 0).getPath(), file);
-      }
-    }
-    return files;
-  }
-
   /** A restored log lacks tasks or stages, and the history drops the lists of large reports. */
   private boolean isReportComplete(Map<String, StagedFile> files) {
     JobTotals totals = job.getTotals();
@@ -83,38 +95,99 @@ record OutputComparator(Storage storage, JobEnded job, StoragePath output) {
             == totals.getOutputBytes();
   }
 
-  private Difference compareContent(Map<String, StagedFile> expected) {
-    // Metadata has shown that the files are the committed ones only if there is a digest.
-    boolean isLarge = job.getTotals().getOutputBytes() > MAX_READ_BYTES;
-    if (isLarge && job.getOutputDigest().isEmpty()) {
-      return Difference.UNVERIFIABLE;
-    }
-    Map<String, FileChecksum> checksumsByPath = new ConcurrentSkipListMap<>();
+  private boolean isLarge() {
+    return job.getTotals().getOutputBytes() > MAX_READ_BYTES;
+  }
+
+  private static Difference runComparison(Comparison comparison) {
     try {
-      ConcurrentCalls.runForEach(
-          output,
-          List.copyOf(expected.entrySet()),
-          file -> {
-            if (!isLarge || mayBeEdited(output.resolve(file.getKey()), file.getValue())) {
-              checksumsByPath.put(file.getKey(), OutputAssembler.getChecksum(file.getValue()));
-            }
-          });
-      return new ContentVerifier(storage, output).listChangedFiles(checksumsByPath).isEmpty()
-          ? Difference.NONE
-          : Difference.OUTPUT_CHANGED;
+      return comparison.compareFiles();
     } catch (StorageUnavailableException _) {
       return Difference.OUTPUT_UNREADABLE;
     } catch (StorageException e) {
       // Without isolation, only the tasks' user may be permitted to read it.
-      return e.isPermissionDenied() ? Difference.UNVERIFIABLE : Difference.OUTPUT_CHANGED;
+      return e.isPermissionDenied() ? Difference.CONTENT_UNVERIFIABLE : Difference.OUTPUT_CHANGED;
     }
   }
 
-  private boolean mayBeEdited(StoragePath path, StagedFile file) throws StorageException {
-    return storage
-            .findChangeTime(path)
-            .filter(time -> time.isAfter(Instant.ofEpochMilli(job.getEndEpochMillis())))
-            .isPresent()
-        || storage.findStoredCrc32c(path).orElse(file.getCrc32C()) != file.getCrc32C();
+  private Difference compareContent(Map<String, StagedFile> expected) throws StorageException {
+    Map<String, FileChecksum> checksumsByPath = new ConcurrentSkipListMap<>();
+    var lacksEvidence = new AtomicBoolean();
+    ConcurrentCalls.runForEach(
+        output,
+        List.copyOf(expected.entrySet()),
+        file -> {
+          Optional<Boolean> isEdited =
+              isLarge() ? findEdit(file.getKey(), file.getValue()) : Optional.of(true);
+          if (isEdited.isEmpty()) {
+            lacksEvidence.set(true);
+          } else if (isEdited.get()) {
+            checksumsByPath.put(file.getKey(), OutputAssembler.getChecksum(file.getValue()));
+          }
+        });
+    if (!new ContentVerifier(storage, output).listChangedFiles(checksumsByPath).isEmpty()) {
+      return Difference.OUTPUT_CHANGED;
+    }
+    return lacksEvidence.get() ? Difference.CONTENT_UNVERIFIABLE : Difference.NONE;
+  }
+
+  /** Returns whether storage shows that a file may have been edited, or empty if it cannot tell. */
+  private Optional<Boolean> findEdit(String path, StagedFile file) throws StorageException {
+    Optional<Instant> time = storage.findChangeTime(output.resolve(path));
+    if (time.isPresent()) {
+      return time.map(this::isAfterCommit);
+    }
+    OptionalInt crc32c = findStoredCrc32c(path, file.getLength());
+    return crc32c.isPresent()
+        ? Optional.of(crc32c.getAsInt() != file.getCrc32C())
+        : Optional.empty();
+  }
+
+  /** For a report that was trimmed. */
+  private Difference compareDigest(List<String> paths) throws StorageException {
+    if (paths.isEmpty() || (isLarge() && areUntouched(paths))) {
+      return Difference.NONE;
+    }
+    if (!job.hasContentDigest()) {
+      return Difference.CONTENT_UNVERIFIABLE;
+    }
+    var digest = new AtomicLong();
+    var lacksEvidence = new AtomicBoolean();
+    ConcurrentCalls.runForEach(
+        output,
+        paths,
+        path -> {
+          StoragePath file = output.resolve(path);
+          OptionalInt crc32c =
+              isLarge() && !output.isLocal()
+                  ? findStoredCrc32c(path, storage.getStatus(file).length())
+                  : OptionalInt.of(FileChecksum.computeChecksum(storage, file).crc32c());
+          crc32c.ifPresentOrElse(
+              value -> digest.addAndGet(ContentDigest.computeTerm(path, value)),
+              () -> lacksEvidence.set(true));
+        });
+    if (lacksEvidence.get()) {
+      return Difference.CONTENT_UNVERIFIABLE;
+    }
+    return digest.get() == job.getContentDigest() ? Difference.NONE : Difference.OUTPUT_CHANGED;
+  }
+
+  /** An empty file has no block with a checksum. */
+  private OptionalInt findStoredCrc32c(String path, long length) throws StorageException {
+    return length == 0 ? OptionalInt.of(0) : storage.findStoredCrc32c(output.resolve(path));
+  }
+
+  /** Returns whether change times prove that nobody has written to the files since the commit. */
+  private boolean areUntouched(List<String> paths) throws StorageException {
+    for (String path : paths) {
+      if (storage.findChangeTime(output.resolve(path)).map(this::isAfterCommit).orElse(true)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isAfterCommit(Instant time) {
+    return time.isAfter(Instant.ofEpochMilli(job.getEndEpochMillis()));
   }
 }

@@ -1,5 +1,11 @@
 package dev.millrace.coordinator.commit;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.millrace.protocol.log.ReportTrimmed;
+import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.coordinator.core.state.DurableState;
+import static java.util.Objects.requireNonNull;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.coordinator.core.event.StorageResult.Difference;
@@ -83,13 +89,53 @@ class OutputComparatorTest {
     assertThat(findDifference()).isEqualTo(Difference.NONE);
   }
 
-  @Test
-  @ExpectedFailure(bug = "edited-output-reattaches", message = "but was: NONE")
-  void detectsAnEditThatKeepsTheMetadataAfterTheReportWasTrimmed() throws IOException {
-    job.clearPartitions();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void detectsAnEditThatKeepsTheMetadataAfterTheReportWasTrimmed(boolean isLarge)
+      throws IOException {
     pinDigest();
+    if (isLarge) {
+      job.getTotalsBuilder().setOutputBytes(OutputComparator.MAX_READ_BYTES + 1);
+    }
+    job.getSubmissionBuilder().getRequestBuilder().setJobId("job");
+    var state = new DurableState();
+    state.applyRecord(LogRecord.newBuilder().setJobEnded(job).build());
+    state.applyRecord(
+        LogRecord.newBuilder()
+            .setReportTrimmed(ReportTrimmed.newBuilder().setJobId("job"))
+            .build());
+    job.clear().mergeFrom(requireNonNull(state.getHistory().findJob("job")));
+    assertThat(job.getPartitionsList()).isEmpty();
+    assertThat(findDifference()).isEqualTo(Difference.NONE);
     editFirstByte();
     assertThat(findDifference()).isEqualTo(Difference.OUTPUT_CHANGED);
+  }
+
+  @Test
+  void needsChangeTimesIfAnEarlierReleaseTrimmedTheReport() throws IOException {
+    job.clearPartitions();
+    pinDigest();
+    assertThat(findDifference()).isEqualTo(Difference.CONTENT_UNVERIFIABLE);
+    job.setEndEpochMillis(System.currentTimeMillis() + 60_000);
+    assertThat(findDifference()).isEqualTo(Difference.NONE);
+  }
+
+  @Test
+  void doesNotAcceptALargeOutputWithoutChangeTimesOrStoredChecksums() throws IOException {
+    job.getTotalsBuilder().setOutputBytes(OutputComparator.MAX_READ_BYTES + 1);
+    pinDigest();
+    var encrypted =
+        (Storage)
+            Proxy.newProxyInstance(
+                Storage.class.getClassLoader(),
+                new Class<?>[] {Storage.class},
+                (_, method, arguments) ->
+                    method.getName().equals("findChangeTime")
+                        ? Optional.empty()
+                        : method.invoke(storage, arguments));
+    assertThat(
+            new OutputComparator(encrypted, job.build(), StoragePath.of(output)).findDifference())
+        .isEqualTo(Difference.CONTENT_UNVERIFIABLE);
   }
 
   @Test
@@ -106,8 +152,10 @@ class OutputComparatorTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void acceptsAnUnreadableOutputOnlyIfPermissionIsDenied(boolean isDenied) throws IOException {
+  @CsvSource({"false, false, OUTPUT_CHANGED", "true, false, NONE", "true, true, CONTENT_UNVERIFIABLE"})
+  void acceptsAnUnreadableOutputOnlyIfPermissionIsDeniedAndItIsUntouched(
+      boolean isDenied, boolean isTouched, Difference expected) throws IOException {
+    job.setEndEpochMillis(isTouched ? 0 : System.currentTimeMillis() + 60_000);
     pinDigest();
     var unreadable =
         (Storage)
@@ -125,7 +173,7 @@ class OutputComparatorTest {
                 });
     assertThat(
             new OutputComparator(unreadable, job.build(), StoragePath.of(output)).findDifference())
-        .isEqualTo(isDenied ? Difference.NONE : Difference.OUTPUT_CHANGED);
+        .isEqualTo(expected);
   }
 
   @Test

@@ -37,6 +37,8 @@ public sealed interface StorageResult {
     OUTPUT_UNREADABLE,
     /** The log lacks what the input or the output would be compared with. */
     UNVERIFIABLE,
+    /** The output's metadata is unchanged, but the coordinator cannot check its content. */
+    CONTENT_UNVERIFIABLE,
     INPUT_CHANGED,
     /** A program that the tasks used from their machines, instead of a shipped one, has changed. */
     PROGRAM_CHANGED,

@@ -106,6 +106,10 @@ final class ResubmissionPolicy {
               "has committed, but a restored log, or that of an earlier release, cannot show that "
                   + earlier.getOutputUri()
                   + " is still whole and current; pass --overwrite to replace it";
+          case CONTENT_UNVERIFIABLE ->
+              "has committed, but the coordinator cannot check the content of "
+                  + earlier.getOutputUri()
+                  + "; run millrace verify to check it, or pass --overwrite to replace it";
           default ->
               "has committed, but "
                   + earlier.getOutputUri()

@@ -114,6 +114,9 @@ public final class JobHistory {
     Map<String, JobEnded> runsById = record.getIsEarlierCommit() ? earlierCommitsById : jobsById;
     JobEnded whole = requireNonNull(runsById.get(jobId));
     JobEnded.Builder builder = whole.toBuilder().clearInputFiles().clearPartitions();
+    if (whole.getPartitionsCount() > 0) {
+      builder.setContentDigest(ContentDigest.computeDigest(whole));
+    }
     builder
         .getTotalsBuilder()
         .addWarnings(
