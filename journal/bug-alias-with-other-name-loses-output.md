@@ -11,12 +11,14 @@ each directory of the old output with the digests of the jobs that committed sin
 On `file:`, a submission also derives the other paths of its staging directory from the mount table, and is refused if one is inside an active overwrite's output and exists.
 That covers bind mounts and NFS exports of any name (`OutputAliasIT`, `LocalMountsTest`).
 
-**Open.** Behind an HDFS Router, whose mount table the file system protocol does not show, the second submission is still accepted if no name suggests the alias (`OutputAliasesTest.looksForAnyDirectoryInAnOutputOfAnyName`). Its output is still
-replaced if that job has left the bounded history, if it commits after the overwrite has begun to publish, or if a successor's clock
-dates it before the submission. Looking into every active overwrite would let one unavailable file system stop all submissions, and
-would still miss the mount of a subdirectory.
+**Second fix.** That output was still replaced if its job had left the bounded history, if a successor's clock had dated it before the submission, or if it committed after the overwrite had begun to publish.
+`CommitChain` now keeps the digests in the order of the log for as long as an overwrite needs them, and the publication reads them live. It repeats the comparison after the old output has moved into the staging directory,
+where no job can reach it, and there also fails for another job's staging directory. A job that has committed has one or the other.
 
-**Test.** `OutputCommitTest.keepsTheOutputOfAConcurrentJob` and `CommitTest.anOverwriteProtectsOnlyTheCommitsAfterItsSubmission`.
+**Open.** No output is lost any more. Behind an HDFS Router, whose mount table the file system protocol does not show, the second submission is still accepted if no name suggests the alias (`OutputAliasesTest.looksForAnyDirectoryInAnOutputOfAnyName`),
+and one or both jobs then fail. Looking into every active overwrite would let one unavailable file system stop all submissions, and would still miss the mount of a subdirectory.
 
-**Cost.** While an overwrite is active, a submission reads the mount table twice. Behind a Router, the rebuild fails only at its commit. It also fails if somebody moved such an output into the table. One SHA-256 for each
-directory of the old output, and no further storage call. Not timed.
+**Test.** `OutputCommitTest.keepsTheOutputOfAConcurrentJob`, `keepsTheOutputOfAJobThatCommitsJustBeforeTheMove`, `CommitChainTest` and `CommitTest.anOverwriteProtectsOnlyTheCommitsAfterItsSubmission`.
+
+**Cost.** While an overwrite is active, a submission reads the mount table twice. Behind a Router, the rebuild fails only at its commit. It also fails if somebody moved such an output into the table. Two SHA-256 for each
+directory of the old output, and a second listing of it, during which its path is empty. About 200 bytes for each commit during an overwrite. Not timed.

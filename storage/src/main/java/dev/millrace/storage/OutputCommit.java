@@ -119,7 +119,8 @@ public record OutputCommit(
 
   /**
    * Like {@link #publishOutput(Predicate, int)}, but fails rather than replace a directory whose
-   * digest is a key of {@code concurrentJobIdsByDigest}.
+   * digest is a key of {@code concurrentJobIdsByDigest}. A job must enter that map before its
+   * staging directory is deleted, even during this call.
    */
   public Outcome publishOutput(
       Predicate<OutputListing> isIntact, int umask, Map<String, String> concurrentJobIdsByDigest)
@@ -185,7 +186,8 @@ public record OutputCommit(
     try {
       if (storage.exists(swap)) {
         ReplacedOutput old = ReplacedOutput.listReplaceable(storage, targets.output());
-        old.checkHoldsNoConcurrentOutput(concurrentJobIdsByDigest);
+        ReplacedOutput.checkHoldsNoConcurrentOutput(
+            targets.output(), old.listing(), concurrentJobIdsByDigest);
         if (targets.overwrite() != Overwrite.ALL) {
           old.checkNoPartitionDropped(listing);
         }
@@ -195,10 +197,16 @@ public record OutputCommit(
           permissions.restrictDirectory(getBadRecords());
         }
         moveOldOutputInto(swap);
-        return true;
       }
     } catch (PathNotFoundException | PathExistsException _) {
       // There is no old output, or it has been moved.
+    }
+    try {
+      ReplacedOutput.checkMovedOutput(
+          storage, swap.resolve(OLD_NAME), targets.output(), concurrentJobIdsByDigest);
+      return true;
+    } catch (PathNotFoundException _) {
+      // There was no old output, or it has been checked and sealed.
     }
     return findMovedOutput(storage, workDirectory).isPresent();
   }

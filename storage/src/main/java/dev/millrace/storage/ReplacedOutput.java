@@ -1,6 +1,7 @@
 package dev.millrace.storage;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -109,8 +110,32 @@ record ReplacedOutput(FileStatus root, OutputListing listing) {
     }
   }
 
+  /**
+   * Throws if another job has written into {@code output} between its last listing and its move to
+   * {@code moved}, where no job can reach it.
+   */
+  static void checkMovedOutput(
+      Storage storage, StoragePath moved, StoragePath output, Map<String, String> jobIdsByDigest)
+      throws StorageException {
+    OutputListing listing =
+        OutputListing.listOutput(
+            storage,
+            moved,
+            file -> {
+              if (StagingLayout.isRootName(file.path().getName())) {
+                throw new StorageException(
+                    "Cannot overwrite %s, because another job has begun to write into it"
+                        .formatted(output));
+              }
+            });
+    checkHoldsNoConcurrentOutput(output, listing, jobIdsByDigest);
+  }
+
   /** A digest identifies an output under every path, such as a mount of a subdirectory. */
-  void checkHoldsNoConcurrentOutput(Map<String, String> jobIdsByDigest) throws StorageException {
+  static void checkHoldsNoConcurrentOutput(
+      StoragePath output, OutputListing listing, Map<String, String> concurrentJobIdsByDigest)
+      throws StorageException {
+    Map<String, String> jobIdsByDigest = new HashMap<>(concurrentJobIdsByDigest);
     if (jobIdsByDigest.isEmpty()) {
       return;
     }
@@ -124,7 +149,7 @@ record ReplacedOutput(FileStatus root, OutputListing listing) {
               .anyMatch(entry -> OutputListing.isPart(entry.status()))) {
         throw new StorageException(
             "Cannot overwrite %s, because %s is the output of job %s, which committed under another path after this job was submitted"
-                .formatted(root.path(), root.path().resolve(prefix), jobId));
+                .formatted(output, output.resolve(prefix), jobId));
       }
     }
   }

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -131,6 +132,43 @@ class OutputCommitTest {
     assertThatThrownBy(() -> commit.publishOutput(_ -> true, 0022, Map.of(digest, "backfill")))
         .hasMessageContaining(concurrentOutput + " is the output of job backfill");
     assertThat(directory.resolve("output/2027/1/part-00000")).exists();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheOutputOfAJobThatCommitsJustBeforeTheMove(boolean hasEnded) throws IOException {
+    createFiles("output", "day=1/part-00000");
+    stageFiles("part-00000");
+    Map<String, String> jobIdsByDigest = new HashMap<>();
+    var racingStorage =
+        (Storage)
+            Proxy.newProxyInstance(
+                Storage.class.getClassLoader(),
+                new Class<?>[] {Storage.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("publishIfAbsent")
+                      && arguments[0].equals(getPath("output"))) {
+                    createFiles("output", "day=2/part-00000");
+                    if (hasEnded) {
+                      jobIdsByDigest.put(
+                          OutputListing.listOutput(storage, getPath("output/day=2"))
+                              .computeDigest(),
+                          "backfill");
+                    } else {
+                      createFiles("output", ".millrace-" + UUID.randomUUID() + "/attempts/0");
+                    }
+                  }
+                  return method.invoke(storage, arguments);
+                });
+
+    // The second call is that of a successor, which finds the old output moved.
+    for (Storage leaderStorage : List.of(racingStorage, storage)) {
+      OutputCommit commit = createCommit(leaderStorage, Overwrite.ALL);
+      assertThatThrownBy(() -> commit.publishOutput(_ -> true, 0022, jobIdsByDigest))
+          .hasMessageContaining(hasEnded ? "the output of job backfill" : "has begun to write");
+    }
+    assertThat(createCommit(storage, Overwrite.ALL).abortCommit()).isEqualTo(Outcome.ABORTED);
+    assertThat(directory.resolve("output/day=2/part-00000")).exists();
   }
 
   @Test

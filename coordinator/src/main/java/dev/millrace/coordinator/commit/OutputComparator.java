@@ -1,15 +1,9 @@
 package dev.millrace.coordinator.commit;
 
-import dev.millrace.coordinator.core.state.ContentDigest;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.OptionalInt;
-import java.util.Optional;
-import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult.Difference;
+import dev.millrace.coordinator.core.state.ContentDigest;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobTotals;
-import dev.millrace.protocol.log.PartitionSummary;
 import dev.millrace.protocol.log.PipelinePlan;
 import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.storage.ConcurrentCalls;
@@ -25,8 +19,11 @@ import dev.millrace.storage.StorageUnavailableException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Compares the files in {@code output} with those that {@code job} committed. */
 record OutputComparator(Storage storage, JobEnded job, StoragePath output) {

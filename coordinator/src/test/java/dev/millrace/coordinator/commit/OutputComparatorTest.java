@@ -1,32 +1,31 @@
 package dev.millrace.coordinator.commit;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.millrace.protocol.log.ReportTrimmed;
-import dev.millrace.protocol.log.LogRecord;
-import dev.millrace.coordinator.core.state.DurableState;
 import static java.util.Objects.requireNonNull;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.coordinator.core.event.StorageResult.Difference;
+import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.protocol.log.JobEnded;
+import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.log.ReportTrimmed;
 import dev.millrace.storage.OutputListing;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
 import dev.millrace.storage.file.FileStorage;
-import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OutputComparatorTest {
@@ -152,7 +151,11 @@ class OutputComparatorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, false, OUTPUT_CHANGED", "true, false, NONE", "true, true, CONTENT_UNVERIFIABLE"})
+  @CsvSource({
+    "false, false, OUTPUT_CHANGED",
+    "true, false, NONE",
+    "true, true, CONTENT_UNVERIFIABLE"
+  })
   void acceptsAnUnreadableOutputOnlyIfPermissionIsDeniedAndItIsUntouched(
       boolean isDenied, boolean isTouched, Difference expected) throws IOException {
     job.setEndEpochMillis(isTouched ? 0 : System.currentTimeMillis() + 60_000);

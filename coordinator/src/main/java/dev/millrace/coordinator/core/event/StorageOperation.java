@@ -108,7 +108,7 @@ public sealed interface StorageOperation {
   /**
    * Renames the round's directory to the output if it has {@code outputDigest} or, in a log without
    * one, {@code fileCount} files. Ends like TombstoneOutput, or as OutputExists. It replaces no
-   * output whose digest is a key of {@code concurrentJobIdsByDigest}.
+   * output whose digest is a key of {@code concurrentJobIdsByDigest}, which grows as jobs commit.
    */
   record PublishOutput(
       JobKey job,

@@ -17,7 +17,6 @@ import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.protocol.message.TaskKind;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -143,9 +142,7 @@ final class CommitSequence {
             ledger.getOutputDigest(),
             listener.buildTotals().getOutputFileCount(),
             ledger.getRequest().getUmask(),
-            ledger.getRequest().getOverwrite() == OverwriteMode.OVERWRITE_NONE
-                ? Map.of()
-                : history.listConcurrentCommits(ledger.getSubmission())),
+            history.listConcurrentCommits(ledger.getSubmission())),
         result -> {
           if (!tryEndAsCommitted(result)) {
             tombstoneOutput(

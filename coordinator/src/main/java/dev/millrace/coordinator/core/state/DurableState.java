@@ -84,6 +84,7 @@ public final class DurableState {
               record.getRequestsRecorded().getUser(),
               record.getRequestsRecorded().getRequestsList());
       case CLUSTER_SIZE -> clusterSize = record.getClusterSize();
+      case CONCURRENT_COMMITS -> history.commits.restoreSnapshot(record.getConcurrentCommits());
       case BODY_NOT_SET ->
           throw new IllegalStateException(
               "The log holds a record of an unknown type; a newer Millrace version wrote it");
@@ -100,6 +101,7 @@ public final class DurableState {
   private void addJob(JobLedger job) {
     requests.supersedeRefusals(job.getRequest());
     requests.addSubmission(job.getSubmission());
+    history.commits.addSubmission(job.getSubmission());
     unownedStaging.remove(job.getKey());
     jobsByKey.put(job.getKey(), job);
     jobsById.put(job.getId(), job);
@@ -161,6 +163,7 @@ public final class DurableState {
     }
     history.writeSnapshot(snapshot);
     jobsByKey.values().forEach(job -> job.writeSnapshot(snapshot));
+    history.commits.writeSnapshot(snapshot);
     requests.writeSnapshot(snapshot);
     return snapshot;
   }

@@ -23,6 +23,7 @@ public final class JobHistory {
   private final SequencedMap<String, JobEnded> jobsById = new LinkedHashMap<>();
   private final Set<String> jobIdsWithStaging = new HashSet<>();
   private final Map<String, JobEnded> earlierCommitsById = new TreeMap<>();
+  final CommitChain commits = new CommitChain();
   private long heapBytes;
 
   public SequencedMap<String, JobEnded> getJobsById() {
@@ -46,24 +47,11 @@ public final class JobHistory {
   }
 
   /**
-   * Returns the IDs, by output digest, of the jobs that committed after {@code submission}. It
-   * omits overlapping URIs: the reservation has ordered those jobs, whatever their times say.
+   * Returns the IDs, by output digest, of the jobs that have committed since the submission of an
+   * active overwrite. Any thread may read the map, which also shows later commits.
    */
   public Map<String, String> listConcurrentCommits(JobSubmitted submission) {
-    Map<String, String> jobIdsByDigest = new TreeMap<>();
-    for (Map<String, JobEnded> runsById : List.of(earlierCommitsById, jobsById)) {
-      runsById.forEach(
-          (jobId, job) -> {
-            if (job.getCommitted()
-                && job.getEndEpochMillis() > submission.getSubmitEpochMillis()
-                && !OutputReservations.isOverlapping(
-                    submission.getPlan().getOutputUri(),
-                    job.getSubmission().getPlan().getOutputUri())) {
-              jobIdsByDigest.put(job.getOutputDigest(), jobId);
-            }
-          });
-    }
-    return jobIdsByDigest;
+    return commits.viewJobIdsByDigest(submission.getRequest().getJobId());
   }
 
   /** Returns whether the job's staging directory may still exist. */
@@ -80,6 +68,7 @@ public final class JobHistory {
 
     String jobId = job.getSubmission().getRequest().getJobId();
     jobsById.put(jobId, job);
+    commits.endJob(job);
     jobIdsWithStaging.add(jobId);
     if (job.getCommitted()) {
       releaseHeap(earlierCommitsById.remove(jobId));
