@@ -4,9 +4,9 @@ Found by a model testing job programs. A holder class registered a name with a l
 
 **Cause.** Only the initializer of the job's class was tried after a reload.
 
-**Fix.** Each lazy initializer that uses a library is tried once between tasks, in classes that are then discarded with the libraries. If it throws,
-the libraries are reloaded for each task. A registration in `setUp` or `map` still meets the libraries of earlier tasks, as the manual says.
+**Fix.** The libraries are reloaded with a class whose initializer uses one. The first fix did so only if a trial run threw, which
+[missed a library that accepts the repetition](bug-repeated-initializer-doubles-library-state.md). A registration in `setUp` or `map` still meets the libraries of earlier tasks, as the manual says.
 
-**Test.** `LibrariesTest.libraryIsReloadedOnlyIfItRefusesARepeatedLazyInitializer`.
+**Test.** `LibrariesTest.libraryOfARepeatedLazyInitializerIsReloaded`.
 
-**Cost.** Such an initializer runs once more in each executor, and the libraries load once more. Not timed.
+**Cost.** The libraries load for each task of such a job. Not timed.

@@ -124,9 +124,8 @@ class LibrariesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"'if (count > 0) throw new IllegalStateException();', 2, 2, 2", "'', 2, 2, 3"})
-  void libraryIsReloadedOnlyIfItRefusesARepeatedLazyInitializer(
-      String check, long first, long second, long third) throws Exception {
+  @ValueSource(strings = {"if (count > 0) throw new IllegalStateException();", ""})
+  void libraryOfARepeatedLazyInitializerIsReloaded(String check) throws Exception {
     Path library =
         compileLibrary(
             "package org.other; public class Library { static long count; public static long register() { %s return ++count; } }"
@@ -135,7 +134,28 @@ class LibrariesTest {
         JOB.formatted(
             "static class Holder { static long value = org.other.Library.register(); }",
             "++Holder.value");
-    assertThat(runTasks(job, library)).containsExactly(first, second, third);
+    assertThat(runTasks(job, library)).containsExactly(2L, 2L, 2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "static { org.other.Library.addRow(); } void prepare() {}",
+        "static Object table; void prepare() { if (table == null) table = org.other.Library.addRow(); }",
+        "static boolean isDone; void prepare() { if (!isDone) org.other.Library.addRow(); isDone = true; }",
+        "static final java.util.Map<String, Long> TABLES = new java.util.HashMap<>();"
+            + " void prepare() { TABLES.computeIfAbsent(\"fees\", name -> org.other.Library.addRow()); }"
+      })
+  void repeatedInitializationDoesNotAddToALibrary(String members) throws Exception {
+    Path library =
+        compileLibrary(
+            "package org.other; public class Library { public static long count; public static Long addRow() { return ++count; } }");
+    String job =
+        JOB.formatted(
+            members
+                + " static long taskCount; public void setUp(JobContext context) { taskCount++; prepare(); }",
+            "org.other.Library.count");
+    assertThat(runTasks(job, library)).containsExactly(1L, 1L, 1L);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.millrace.engine.bytecode;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.MethodHandleEntry;
 import java.lang.classfile.instruction.FieldInstruction;
@@ -23,8 +24,18 @@ public final class InitializerCalls {
   /** Arrays, the JDK, the API, and libraries in whose static fields a task stores nothing. */
   private static final Pattern STATELESS_OWNER =
       Pattern.compile(
-          "\\[|(javax?|jdk|dev/millrace/api|kotlin|scala|com/google/(common|protobuf)"
-              + "|org/(slf4j|apache/logging|apache/commons/logging))/");
+          "\\[|(javax?|jdk|dev/millrace/api|kotlin|scala|com/google/(common|protobuf|gson)"
+              + "|com/fasterxml/jackson|tools/jackson|org/(slf4j|apache/logging|apache/avro|joda|json)"
+              + "|com/(maxmind|opencsv|univocity)|ua_parser"
+              + "|org/apache/commons/(logging|lang3|text|csv|codec))/");
+
+  /** Members of the JDK that lead to a library's objects. */
+  private static final Pattern LIBRARY_LOOKUP =
+      Pattern.compile("java/(sql/DriverManager|util/ServiceLoader)");
+
+  /** Calls that let a method act only once for a static field. */
+  private static final Set<String> GUARD_METHODS =
+      Set.of("computeIfAbsent", "putIfAbsent", "compareAndSet", "getAndSet");
 
   /** What the initializers of constants and enums commonly use. */
   private static final Pattern PURE_MEMBER =
@@ -44,11 +55,53 @@ public final class InitializerCalls {
    */
   public static boolean usesLibrary(
       String className, OwnClasses ownClasses, Function<String, Optional<ClassModel>> classes) {
-    Queue<Member> pending =
-        new ArrayDeque<>(List.of(new Member(className.replace('.', '/'), "<clinit>()V")));
+    var initializer = new Member(className.replace('.', '/'), "<clinit>()V");
+    return reachesLibrary(List.of(initializer), ownClasses, classes);
+  }
+
+  /** Like {@link #usesLibrary}, for the methods that may initialize a static field lazily. */
+  public static boolean usesLibraryLazily(
+      String className, OwnClasses ownClasses, Function<String, Optional<ClassModel>> classes) {
+    String owner = className.replace('.', '/');
+    List<Member> methods =
+        classes.apply(owner).stream()
+            .flatMap(model -> model.methods().stream())
+            .filter(InitializerCalls::mayInitializeLazily)
+            .map(
+                method ->
+                    new Member(owner, method.methodName().stringValue() + method.methodType()))
+            .toList();
+    return reachesLibrary(methods, ownClasses, classes);
+  }
+
+  /** A number that a method stores is taken for a counter. */
+  private static boolean mayInitializeLazily(MethodModel method) {
+    boolean readsStaticField = false;
+    for (CodeElement element : JarClasses.getInstructions(method)) {
+      if (element instanceof FieldInstruction access) {
+        if (access.opcode() == Opcode.PUTSTATIC
+            && access.type().stringValue().matches("[LZ\\[].*")) {
+          return true;
+        }
+        readsStaticField |= access.opcode() == Opcode.GETSTATIC;
+      } else if (readsStaticField
+          && element instanceof InvokeInstruction call
+          && GUARD_METHODS.contains(call.name().stringValue())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean reachesLibrary(
+      List<Member> roots, OwnClasses ownClasses, Function<String, Optional<ClassModel>> classes) {
+    Queue<Member> pending = new ArrayDeque<>(roots);
     Set<Member> visited = new HashSet<>();
     while (!pending.isEmpty()) {
       Member member = pending.remove();
+      if (LIBRARY_LOOKUP.matcher(member.owner()).matches()) {
+        return true;
+      }
       if (visited.add(member) && !STATELESS_OWNER.matcher(member.owner()).lookingAt()) {
         Optional<ClassModel> model = classes.apply(member.owner());
         if (model.isPresent() && !ownClasses.contains(member.owner())) {

@@ -9,7 +9,6 @@ import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A Java job that may have static state. Each job instance finds the static fields of the job's own
  * classes as newly loaded classes have them: those classes are kept only while the fields are
- * provably unchanged. Libraries are loaded once. One thread at a time may use it.
+ * provably unchanged. Libraries are kept unless those classes initialize them. One thread at a time
+ * may use it.
  */
 final class ReloadingProgram implements JobProgram {
   private final JobClassPath classPath;
@@ -31,9 +31,6 @@ final class ReloadingProgram implements JobProgram {
   private final SideFiles sideFiles;
   private final boolean hasCombiner;
   private final Aggregates aggregates;
-
-  /** By class name, whether the libraries accept a second run of the initializer. */
-  private final Map<String, Boolean> repeatableInitializers = new HashMap<>();
 
   private LibraryClassLoader libraries;
   private Properties jobProperties;
@@ -165,32 +162,14 @@ final class ReloadingProgram implements JobProgram {
     List<String> libraryUsers = state.listLazyLibraryUsers();
     if (change.isPresent()) {
       reportFirstChange(change.get());
-      discardOwnClasses();
-      if (hasUsedLibraries
-          && !libraryUsers.stream()
-              .allMatch(name -> repeatableInitializers.getOrDefault(name, false))) {
-        libraryUsers.forEach(
-            name -> repeatableInitializers.computeIfAbsent(name, this::tryInitializeClass));
-        discardAllClasses(); // Also removes the effects of that trial.
+      if (state.hasInitializedLibrary()) {
+        discardAllClasses();
+      } else {
+        discardOwnClasses();
       }
     } else if (!libraryUsers.isEmpty()) {
       reportFirstChange("a library that the initializer of " + libraryUsers.getFirst() + " uses");
       discardAllClasses();
-    }
-  }
-
-  /** A library may refuse a second registration, which would fail in the middle of a task. */
-  private boolean tryInitializeClass(String name) {
-    Thread thread = Thread.currentThread();
-    ClassLoader engineLoader = thread.getContextClassLoader();
-    thread.setContextClassLoader(libraries.getTaskLoader());
-    try {
-      Class.forName(name, true, libraries.getTaskLoader());
-      return true;
-    } catch (ClassNotFoundException | Error _) {
-      return false;
-    } finally {
-      thread.setContextClassLoader(engineLoader);
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,12 @@ final class StaticState {
   /** Names the classes whose initializers used a library in the middle of a task, in that order. */
   List<String> listLazyLibraryUsers() {
     return List.copyOf(lazyLibraryUsers);
+  }
+
+  /** Returns whether initializing the classes again may add to what a library already holds. */
+  boolean hasInitializedLibrary() {
+    return Stream.concat(initializedClasses.stream(), initializingClasses.stream())
+        .anyMatch(type -> classPath.initializationUsesLibrary(type.getName()));
   }
 
   void addClassWithoutInitializer(Class<?> type) {
