@@ -1,10 +1,17 @@
 # With a name service disabled in a Router, a job commits part of its input (open)
 
 Found by a model testing the fixes of storage. On a `HASH_ALL` mount point with one of two name services disabled, a job committed 10 of 20 rows.
+A model testing storage then found that a mount point with one destination, below the input, read as empty: 1 of 2 rows.
 
-**Cause.** The Router leaves a disabled name service out of every call (`getLocationsForPath`), including the [check for an outage](bug-router-partial-listing.md). `hdfs dfs -ls` shows the same part.
+**Cause.** The Router leaves a disabled name service out of every call (`getLocationsForPath`), including the [check for an outage](bug-router-partial-listing.md). If no destination remains, it throws
+`NoLocationException`, which Millrace took for a path outside all mounts.
 
-**Why it is open.** The replies equal those after a deletion of the other files. The list of disabled name services is in the Router's administration interface, whose address a URI does not give.
-No fix was built.
+**Fix.** That exception is an outage if it names one of Hadoop's resolvers, which throw `RouterResolveException` for an unmounted path.
 
-**Test.** `FederationTest.refusesAnInputWithFilesInADisabledNameService` imitates the Router, and is expected to fail.
+**Open.** Nothing shows a disabled destination while another one remains. In the source of Hadoop 3.5, each call of the client protocol takes its name services from `getLocationsForPath` or `getNamespaces`,
+and both omit disabled ones. The one exception, `getMountPointStatus`, adds up the children of the mount point itself, and ignores a NameNode that does not answer. With that NameNode stopped, every reply
+therefore equals that of a Router whose mount point has only the other destinations, and whose input is complete. The list of disabled name services is in the Router's administration interface, whose address a URI does not give.
+
+**Test.** `FederationTest.aMountPointWhoseNameServicesAreAllDisabledIsUnavailable`. `refusesAnInputWithFilesInADisabledNameService` is expected to fail. Both imitate the Router; the fix was also run against a real one.
+
+**Cost.** None.

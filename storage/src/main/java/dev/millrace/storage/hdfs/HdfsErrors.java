@@ -80,9 +80,15 @@ final class HdfsErrors {
   /** Returns whether a look-up failed because its path is below a file, or outside all mounts. */
   static boolean isImpossiblePath(IOException failure) {
     return failure instanceof RemoteException remote
-        ? UNMOUNTED_REMOTE_CLASS.matcher(remote.getClassName()).find()
+        ? UNMOUNTED_REMOTE_CLASS.matcher(remote.getClassName()).find() && !isDisabledMount(remote)
         : failure instanceof AccessControlException
             && getFirstLine(failure).endsWith(" (is not a directory)");
+  }
+
+  /** A Router's own resolvers report a path outside all mounts with another exception. */
+  private static boolean isDisabledMount(RemoteException failure) {
+    return failure.getClassName().endsWith("NoLocationException")
+        && getFirstLine(failure).endsWith("MountTableResolver");
   }
 
   static StorageException translateException(StoragePath path, Exception thrown) {
@@ -93,6 +99,9 @@ final class HdfsErrors {
     return switch (cause) {
       case StorageException translated -> translated;
       case FileNotFoundException _ -> new PathNotFoundException(path);
+      case RemoteException remote when isDisabledMount(remote) ->
+          new StorageUnavailableException(
+              message + "; the Router has disabled its name service", cause);
       case IOException failure when isImpossiblePath(failure) ->
           new StorageException(message, cause);
       case IOException _ when reason.contains("Server asks us to fall back to SIMPLE auth") ->

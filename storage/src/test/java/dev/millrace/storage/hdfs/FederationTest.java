@@ -41,6 +41,7 @@ import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.DSQuotaExceededException;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
+import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 import org.apache.hadoop.ipc.RemoteException;
@@ -180,6 +181,31 @@ class FederationTest {
                 hdfs.getRoot().resolve("b"),
                 new RemoteException(IOException.class.getName(), message)))
         .isExactlyInstanceOf(StorageException.class);
+  }
+
+  /** A Router lists such a mount point as empty, and only the probe gets this exception. */
+  @ParameterizedTest
+  @ValueSource(strings = {"MountTableResolver", "MultipleDestinationMountTableResolver"})
+  void aMountPointWhoseNameServicesAreAllDisabledIsUnavailable(String resolver) throws IOException {
+    StoragePath mountPoint = hdfs.getRoot().resolve("logs/eu");
+    try (var router =
+            new DFSClient(URI.create(hdfs.getRoot().toString()), CONFIGURATION) {
+              @Override
+              public HdfsLocatedFileStatus getLocatedFileInfo(String path, boolean needBlockToken)
+                  throws IOException {
+                throw new RemoteException(
+                    "org.apache.hadoop.hdfs.server.federation.router.NoLocationException",
+                    "Cannot find locations for " + path + " in " + resolver);
+              }
+            };
+        var client = new HdfsClient(router, CONFIGURATION)) {
+      assertThatThrownBy(
+              () ->
+                  HdfsErrors.runHadoop(
+                      mountPoint, () -> RouterMounts.requireAllNameServices(client, mountPoint)))
+          .isInstanceOf(StorageUnavailableException.class)
+          .hasMessageContaining("disabled");
+    }
   }
 
   @Test
