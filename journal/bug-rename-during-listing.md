@@ -7,7 +7,7 @@ atomic: `readdir` itself, HDFS's pages, and the walk from one directory to the n
 
 **Fix.** `FileStorage` reads the names again if one has vanished. `StableListing` compares every directory's modification time
 before and after the whole listing, and repeats the listing if one differs or is within a clock tick of the present. Once a file
-was seen to disappear, only a listing without any change counts, and the input is refused after ten.
+was seen to disappear, [more listings are needed](bug-deletion-refuses-growing-input.md), and the input is refused if files keep disappearing.
 
 **Rejected.** Always requiring unchanged directories would refuse a directory that receives files all the time. It is accepted
 after four listings of which each holds the files of the one before, so a file is missed only if it is renamed during all four and

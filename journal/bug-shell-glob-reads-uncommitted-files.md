@@ -4,17 +4,16 @@ Found by a model testing whole kinds of bug. With `--input logs/*`, a job also c
 
 **Cause.** An input that spells such a name out reads it, and the shell had spelled it out.
 
-**Fix.** `ExpandedGlobs` refuses such an input if it and its ordinary siblings among the inputs are exactly what `PREFIX*` expands to.
+**Fix.** `ExpandedGlobs` refuses a local input with such a name in any component, if another input of the same depth and top-level directory has an ordinary name there.
+It refuses `_temporary` and Beam's staging directory even alone, because they are all that the directory of an unfinished job holds.
 
-**Rejected.** Refusing it beside any ordinary sibling would break more of the documented use. So does any rule for other globs, such as `logs/*/part-*`: their expansion equals
-a list of paths that a user may have chosen, and is read as given.
+**Failed attempt.** The first fix refused only inputs that equalled the expansion of `PREFIX*`. It missed a lone `_temporary` (reported as `shell-glob-reads-lone-temporary-directory`),
+`logs/*/part-*`, and any expansion after which another file had arrived. Its message advised adding the whole directory, which read other days too (`named-file-advice-reads-other-days`).
 
-**Open.** Without an ordinary sibling, `_temporary` is still read, and that is all that the directory of an unfinished Spark job holds. Another model found this too late for a fix to be tried.
-Dropping that condition for `_temporary` would refuse the documented `--input DIRECTORY/_temporary` too. `InputListerTest.refusesALoneTemporaryDirectoryThatAShellHasSpelledOut` is expected to fail.
+**Open.** Inputs that all have such a suffix are read. If `logs/07.tmp` is the only match of both, a shell starts the same process for `logs/07*` and for `logs/*.tmp`: its arguments,
+its environment and the files are identical. The released docs promise that the second reads the file, so no program can refuse the first and keep that promise.
+`InputListerTest.refusesALoneTemporaryFileThatAShellHasSpelledOut` is expected to fail.
 
-**Test.** `InputListerTest.refusesAnUncommittedDirectoryThatAShellHasSpelledOut` and `acceptsTheHarmlessEntriesOfAnExpandedGlob`.
+**Test.** `InputListerTest.refusesAnUncommittedDirectoryThatAShellHasSpelledOut`, `refusesALoneTemporaryDirectoryThatAShellHasSpelledOut`, `refusesAnExpandedGlobAfterAnotherFileHasArrived` and `acceptsTheHarmlessEntriesOfAnExpandedGlob`.
 
-**Cost.** A user who names all those entries on purpose must put braces around the uncommitted name. The message first advised adding the whole directory, which a model
-testing this fix showed to read other days too.
-
-The wrong advice was reported as `named-file-advice-reads-other-days`, and the open case as `shell-glob-reads-lone-temporary-directory`.
+**Cost.** A user who names such an entry on purpose beside ordinary ones, or names `_temporary`, must put braces around that name.

@@ -36,8 +36,8 @@ final class DirectoryVersions {
     return Optional.ofNullable(vanishedPath);
   }
 
-  /** Ignores anything but a directory. */
-  void addStatus(FileStatus status) {
+  /** Ignores anything but a directory. Several threads may call it at once. */
+  synchronized void addStatus(FileStatus status) {
     if (status.isDirectory()
         && versionsByPath.putIfAbsent(status.path(), new Version(status)) == null) {
       Instant time = Instant.EPOCH.plusNanos(status.modificationTimeNanos());

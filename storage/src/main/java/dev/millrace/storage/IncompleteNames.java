@@ -1,6 +1,7 @@
 package dev.millrace.storage;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -31,7 +32,7 @@ public final class IncompleteNames {
    */
   void addEntry(Storage storage, FileStatus entry, String namePattern) throws StorageException {
     StoragePath path = entry.path();
-    String marker = findMarker(storage, entry).orElse(null);
+    String marker = findMarker(storage, path, entry.isDirectory()).orElse(null);
     if (marker == null) {
       return;
     }
@@ -47,14 +48,41 @@ public final class IncompleteNames {
                 entry.isDirectory() ? "directory" : "file",
                 path,
                 marker.startsWith(".") ? "suffix" : "prefix",
-                marker));
+                marker)
+            + (entry.isDirectory() && path.isPartition()
+                ? " If it is part of the partition's value, rename the directory to " + escapeDots(path)
+                : ""));
   }
 
-  /** Returns the part of the entry's name that shows it to be incomplete. */
-  static Optional<String> findMarker(Storage storage, FileStatus entry) throws StorageException {
-    Matcher marker = MARKER.matcher(entry.path().getName());
-    return marker.find()
-            && !(entry.isDirectory() && isPartitionValue(storage, entry.path(), marker))
+  /** Throws if the new {@code partition} would make jobs refuse its table as incomplete. */
+  static void checkNewPartition(Storage storage, StoragePath partition, List<StoragePath> siblings)
+      throws StorageException {
+    for (StoragePath sibling : siblings) {
+      Matcher marker = MARKER.matcher(sibling.getName());
+      if (marker.find()
+          && sibling.getName().substring(0, marker.start()).equals(partition.getName())
+          && isPartitionValue(storage, sibling, marker)) {
+        throw new IllegalArgumentException(
+            "Beside the new partition %s, jobs would take %s for an incomplete copy of it; rename that directory to %s"
+                .formatted(partition, sibling, escapeDots(sibling)));
+      }
+    }
+    if (findMarker(storage, partition, true).isPresent()) {
+      throw new IllegalArgumentException(
+          "Jobs would take the new partition %s for an incomplete directory; name it %s"
+              .formatted(partition, escapeDots(partition)));
+    }
+  }
+
+  private static String escapeDots(StoragePath partition) {
+    String[] columnAndValue = partition.getName().split("=", 2);
+    return columnAndValue[0] + "=" + columnAndValue[1].replace(".", "%2E");
+  }
+
+  /** Returns the part of an entry's name that shows it to be incomplete. */
+  static Optional<String> findMarker(Storage storage, StoragePath path, boolean isDirectory) throws StorageException {
+    Matcher marker = MARKER.matcher(path.getName());
+    return marker.find() && !(isDirectory && isPartitionValue(storage, path, marker))
         ? Optional.of(marker.group())
         : Optional.empty();
   }

@@ -47,6 +47,8 @@ final class InputLister {
 
   private final Map<StoragePath, List<LocatedStatus>> prefetchedListings =
       new ConcurrentHashMap<>();
+  private final Map<StoragePath, Optional<FileStatus>> prefetchedStatuses =
+      new ConcurrentHashMap<>();
   private final AtomicLong prefetchedEntryCount = new AtomicLong();
 
   InputLister(
@@ -70,7 +72,7 @@ final class InputLister {
       addInput(input);
     }
     incompleteNames.checkAllNamed();
-    expandedGlobs.checkNoUncommittedInput(storage, inputs);
+    expandedGlobs.checkNoUncommittedInput(inputs);
     List<InputFile> files =
         filesByIdentity.values().stream().sorted(Comparator.comparing(InputFile::path)).toList();
     for (int index = 1; index < files.size(); index++) {
@@ -111,7 +113,9 @@ final class InputLister {
   }
 
   private Optional<FileStatus> findStatus(StoragePath path) throws StorageException {
-    Optional<FileStatus> status = InputFile.findStatus(storage, path);
+    Optional<FileStatus> prefetched = prefetchedStatuses.remove(path);
+    Optional<FileStatus> status =
+        prefetched == null ? InputFile.findStatus(storage, path) : prefetched;
     addToScope(path);
     status.ifPresent(directories::addStatus);
     if (status.isPresent()) {
@@ -127,7 +131,7 @@ final class InputLister {
         checkNoDanglingLink(ancestor.get());
       }
     }
-    if (status.isEmpty()) {
+    if (status.isEmpty() && prefetched == null) {
       SwapMarker.checkNoSwapAbove(storage, path);
     }
     return status;
@@ -263,7 +267,7 @@ final class InputLister {
             base,
             matcher,
             (name, isDirectory) -> (isDirectory || remaining.isEmpty()) && matcher.test(name),
-            remaining.isEmpty() || Glob.isPattern(remaining.getFirst()))) {
+            child -> prefetchMatches(child, remaining))) {
       StoragePath path = entry.status().path();
       if (entry.status().isHidden() && !pattern.startsWith("_") && !pattern.startsWith(".")) {
         skippedPaths.add(path);
@@ -285,9 +289,17 @@ final class InputLister {
         base,
         Stream.concat(Stream.of(Glob.ANY_DEPTH), patterns.stream()).toList(),
         () -> {
+          List<LocatedStatus> listing = prefetchedListings.get(base);
           boolean found = addMatches(base, patterns);
+          if (listing != null) {
+            prefetchedListings.put(base, listing); // The search for matches may have taken it.
+          }
           for (LocatedStatus entry :
-              listEntries(base, _ -> true, (_, isDirectory) -> isDirectory, true)) {
+              listEntries(
+                  base,
+                  _ -> true,
+                  (_, isDirectory) -> isDirectory,
+                  child -> prefetchTree(child, patterns))) {
             StoragePath path = entry.status().path();
             if (entry.status().isDirectory() && entry.status().isHidden()) {
               skippedPaths.add(path);
@@ -342,7 +354,7 @@ final class InputLister {
         List.of(),
         () -> {
           boolean found = false;
-          for (LocatedStatus entry : listEntries(directory, _ -> true, (_, _) -> true, true)) {
+          for (LocatedStatus entry : listEntries(directory, _ -> true, (_, _) -> true, this::prefetchListing)) {
             if (entry.status().isHidden()) {
               skippedPaths.add(entry.status().path());
             } else {
@@ -372,13 +384,13 @@ final class InputLister {
    *
    * @param mayBeInput selects the entries that must not vanish while the input is listed, by their
    *     name and by whether they are known to be directories
-   * @param prefetch whether to list its remote subdirectories concurrently, ahead of their visit
+   * @param prefetch is called concurrently for its remote subdirectories, ahead of their visit
    */
   private List<LocatedStatus> listEntries(
       StoragePath directory,
       Predicate<String> nameFilter,
       BiPredicate<String, Boolean> mayBeInput,
-      boolean prefetch)
+      ConcurrentCalls.ElementCall<StoragePath> prefetch)
       throws StorageException {
     addToScope(directory);
     BiPredicate<String, Boolean> mustStay = mayBeInput.and((name, _) -> !isTemporaryName(name));
@@ -411,25 +423,68 @@ final class InputLister {
         addToScope(entry.status().path()); // A link dangles while its target is replaced.
       }
     }
-    if (prefetch && !directory.isLocal()) {
-      List<StoragePath> children =
-          entries.stream()
-              .map(LocatedStatus::status)
-              .filter(status -> status.isDirectory() && !status.isHidden())
-              .map(FileStatus::path)
-              .toList();
-      ConcurrentCalls.runForEachIndex(
-          directory,
-          children.size(),
-          index -> {
-            if (prefetchedEntryCount.get() < InputManifest.MAX_FILE_COUNT) {
-              List<LocatedStatus> childEntries = listDirectory(children.get(index), _ -> false);
-              prefetchedListings.put(children.get(index), childEntries);
-              prefetchedEntryCount.addAndGet(childEntries.size());
-            }
-          });
+    if (!directory.isLocal()) {
+      ConcurrentCalls.runForEach(directory, selectSubdirectories(entries), child -> prefetch.run(child.path()));
     }
     return entries;
+  }
+
+  private static List<FileStatus> selectSubdirectories(List<LocatedStatus> entries) {
+    return entries.stream()
+        .map(LocatedStatus::status)
+        .filter(status -> status.isDirectory() && !status.isHidden())
+        .toList();
+  }
+
+  /** Makes the first calls that {@link #addMatchesAtAnyDepth} needs in each directory of a tree. */
+  private void prefetchTree(StoragePath base, List<String> patterns) throws StorageException {
+    if (!prefetchedListings.containsKey(base)) {
+      prefetchMatches(base, patterns);
+      prefetchListing(base);
+      for (FileStatus child : selectSubdirectories(prefetchedListings.getOrDefault(base, List.of()))) {
+        directories.addStatus(child);
+        prefetchTree(child.path(), patterns);
+      }
+    }
+  }
+
+  /** Makes the first calls that {@link #addMatches} needs below the directory {@code base}. */
+  private void prefetchMatches(StoragePath base, List<String> patterns) throws StorageException {
+    if (patterns.isEmpty()) {
+      prefetchListing(base);
+      return;
+    }
+    StoragePath path = base;
+    for (String pattern : patterns) {
+      if (Glob.isPattern(pattern)) {
+        if ((pattern.contains("*") || prefetchStatus(path.resolve(pattern)).isEmpty())
+            && prefetchStatus(path).filter(FileStatus::isDirectory).isPresent()) {
+          prefetchListing(path);
+        }
+        return;
+      }
+      path = path.resolve(pattern);
+    }
+    var _ = prefetchStatus(path);
+  }
+
+  private Optional<FileStatus> prefetchStatus(StoragePath path) throws StorageException {
+    Optional<FileStatus> status = InputFile.findStatus(storage, path);
+    if (status.isEmpty()) {
+      SwapMarker.checkNoSwapAbove(storage, path);
+    }
+    status.ifPresent(directories::addStatus); // It must precede a prefetched listing.
+    prefetchedStatuses.put(path, status);
+    return status;
+  }
+
+  private void prefetchListing(StoragePath directory) throws StorageException {
+    if (prefetchedEntryCount.get() < InputManifest.MAX_FILE_COUNT
+        && !prefetchedListings.containsKey(directory)) {
+      List<LocatedStatus> entries = listDirectory(directory, _ -> false);
+      prefetchedListings.put(directory, entries);
+      prefetchedEntryCount.addAndGet(entries.size());
+    }
   }
 
   private List<LocatedStatus> listDirectory(StoragePath directory, Predicate<String> isRequired)

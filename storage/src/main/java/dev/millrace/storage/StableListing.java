@@ -17,7 +17,12 @@ final class StableListing {
    */
   private static final int GROWING_LISTING_COUNT = 4;
 
+  /** Replaces {@link #GROWING_LISTING_COUNT} after a removal, because that file may be moving. */
+  private static final int LISTING_COUNT_AFTER_REMOVAL = 8;
+
+  /** A rename or deletion during this listing, or a later one, refuses the input. */
   private static final int MAX_LISTING_COUNT = 10;
+
   private static final long INITIAL_DELAY_MILLIS = 5;
 
   private StableListing() {}
@@ -39,8 +44,8 @@ final class StableListing {
       throws StorageException {
     StoragePath renamedPath = null;
     List<InputFile> previousFiles = List.of();
-    StoragePath removedPath = null;
-    for (int count = 1; count <= MAX_LISTING_COUNT; count++) {
+    int requiredCount = GROWING_LISTING_COUNT;
+    for (int count = 1; renamedPath == null || count <= MAX_LISTING_COUNT; count++) {
       if (renamedPath != null) {
         waitForRenames(renamedPath, INITIAL_DELAY_MILLIS << (count - 1));
       }
@@ -55,18 +60,19 @@ final class StableListing {
       if (directories.areUnchanged(storage)) {
         return manifest;
       }
-      removedPath =
-          findRemovedFile(previousFiles, manifest.files())
-              .or(directories::findVanishedPath)
-              .orElse(removedPath);
-      renamedPath = removedPath == null ? watchedPath.orElse(null) : removedPath;
-      if (renamedPath == null && count >= GROWING_LISTING_COUNT) {
+      Optional<StoragePath> removedPath =
+          findRemovedFile(previousFiles, manifest.files()).or(directories::findVanishedPath);
+      if (removedPath.isPresent()) {
+        requiredCount = count + LISTING_COUNT_AFTER_REMOVAL;
+      }
+      renamedPath = removedPath.or(() -> watchedPath).orElse(null);
+      if (renamedPath == null && count >= requiredCount) {
         return manifest;
       }
       previousFiles = manifest.files();
     }
     throw new StorageException(
-        "The input changed during each of %d listings, and %s was renamed or deleted. Submit the job when its files have their final names"
+        "The input changed during each of %d or more listings, and %s was renamed or deleted. Submit the job when its files have their final names"
             .formatted(MAX_LISTING_COUNT, renamedPath));
   }
 

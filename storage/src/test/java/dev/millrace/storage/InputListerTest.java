@@ -58,6 +58,23 @@ class InputListerTest {
     assertThat(listNames("logs")).contains("logs/first");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void acceptsOneDeletionWhileFilesKeepArriving(int deletionIndex) throws IOException {
+    createFiles("logs/first", "logs/expired");
+    var listingCount = new AtomicInteger();
+    runAfterEachListing(
+        "logs",
+        () -> {
+          createFiles("logs/" + listingCount.incrementAndGet());
+          if (listingCount.get() == deletionIndex) {
+            Files.delete(directory.resolve("logs/expired"));
+          }
+        });
+
+    assertThat(listNames("logs")).contains("logs/first").doesNotContain("logs/expired");
+  }
+
   @Test
   void refusesADirectoryInWhichFilesKeepBeingRenamed() throws IOException {
     createFiles("logs/0");
@@ -148,20 +165,56 @@ class InputListerTest {
     assertThatThrownBy(() -> listNames("logs/07", input))
         .hasMessageContainingAll("a shell", "logs/{" + name + "}'");
     assertThat(listNames("logs/07", "logs/{" + name + "}")).hasSize(2);
-    assertThat(listNames(input)).hasSize(1);
-    assertThat(listNames("logs", input)).hasSize(2);
+    assertThatThrownBy(() -> listNames("logs/07/a", input + "/a"))
+        .hasMessageContainingAll("a shell", "logs/{" + name + "}/a'");
+    assertThat(listNames("logs/07/a", "logs/{" + name + "}/a")).hasSize(2);
+  }
 
-    createFiles("logs/07-other/a");
-    assertThat(listNames("logs/07", input)).hasSize(2);
+  @ParameterizedTest
+  @ValueSource(strings = {"07.tmp", "_bad-records-1", "_replaced-1"})
+  void readsAnUncommittedDirectoryThatNoOrdinaryInputAccompanies(String name) throws IOException {
+    createFiles("logs/07/a", "logs/" + name + "/a", "logs/" + name + "/b");
+    String input = "logs/" + name;
+
+    assertThat(listNames(input)).hasSize(2);
+    assertThat(listNames(input + "/a", input + "/b")).hasSize(2);
+    assertThat(listNames("logs", input)).hasSize(3);
   }
 
   @Test
-  @ExpectedFailure(bug = "shell-glob-reads-uncommitted-files", message = "to raise a throwable")
-  void refusesALoneTemporaryDirectoryThatAShellHasSpelledOut() throws IOException {
-    createFiles("table/dt=1/part-0", "table/dt=2/_temporary/0/task_1/part-1");
+  void refusesAnExpandedGlobAfterAnotherFileHasArrived() throws IOException {
+    createFiles("logs/06", "logs/07.tmp", "logs/08");
 
-    assertThatThrownBy(() -> listNames("table/dt=1/part-0", "table/dt=2/_temporary"))
-        .isInstanceOf(StorageException.class);
+    assertThatThrownBy(() -> listNames("logs/06", "logs/07.tmp")).hasMessageContaining("a shell");
+  }
+
+  @Test
+  void refusesAnExpandedGlobWithAnIncompleteFileInAnotherDirectory() throws IOException {
+    createFiles("logs/dt=1/events", "logs/dt=2/events.tmp");
+
+    assertThatThrownBy(() -> listNames("logs/dt=1/events", "logs/dt=2/events.tmp"))
+        .hasMessageContaining("a shell");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"_temporary", "beam-temp-events-0a1b2c3d4e5f11eeb9620242ac120002"})
+  void refusesALoneTemporaryDirectoryThatAShellHasSpelledOut(String name) throws IOException {
+    String input = "table/dt=2/" + name;
+    createFiles("table/dt=1/part-0", input + "/0/task_1/part-1");
+
+    assertThatThrownBy(() -> listNames("table/dt=1/part-0", input)).hasMessageContaining("a shell");
+    assertThatThrownBy(() -> listNames(input)).hasMessageContaining("a shell");
+    assertThatThrownBy(() -> listNames(input + "/0")).hasMessageContaining("a shell");
+    assertThat(listNames("table/dt=2/{" + name + "}")).hasSize(1);
+  }
+
+  /** A shell gives the same argument for {@code logs/07*} and the documented {@code logs/*.tmp}. */
+  @Test
+  @ExpectedFailure(bug = "shell-glob-reads-uncommitted-files", message = "to raise a throwable")
+  void refusesALoneTemporaryFileThatAShellHasSpelledOut() throws IOException {
+    createFiles("logs/06", "logs/07.tmp");
+
+    assertThatThrownBy(() -> listNames("logs/07.tmp")).isInstanceOf(StorageException.class);
   }
 
   @Test
