@@ -1,10 +1,15 @@
-# A job waits on an erasure-coded group with too many truncated blocks (open)
+# A job waited on a block whose files were truncated
 
-Found by a model testing the tools of operators, as "three damaged blocks". With `RS-3-2`, three blocks that were zeroed, had a flipped bit or lacked checksums failed the read at once.
-Three truncated block files made it report an outage, and the job then waits.
+Found by a model testing the tools of operators, as "three damaged blocks". With `RS-3-2`, three truncated block files made a read report an outage, and the job waited.
+A model testing storage found the same for a replicated block.
 
-**Cause.** A truncated block gives no checksum error. The DataNode ends the connection, as it does when it is restarted, and the NameNode still lists the block as intact.
+**Cause.** A truncated block gives no checksum error: the DataNode ends the connection, as it does when it is restarted. It then passes the block to its block scanner, which reports it
+to the NameNode. The local HDFS had turned that scanner off, unlike Hadoop's default. For a replicated block, `HdfsInput` also ignored the NameNode's mark unless it had seen a checksum error itself.
 
-**Why it is open.** Failing would also fail jobs whose DataNodes are only restarting. This job cannot succeed, and says why it waits.
+**Fix.** The local HDFS keeps the scanner. After any failed read, `HdfsInput` asks whether the block is marked corrupt. The first read still reports an outage, and a later one fails the job.
 
-**Test.** `ErasureCodedInputTest.tooManyTruncatedBlocksFailPermanently` is expected to fail.
+**Rejected.** Failing at the first premature end of a connection would fail jobs whose DataNodes are only restarting.
+
+**Test.** `ErasureCodedInputTest.tooManyTruncatedBlocksFailPermanently` and `HdfsStorageTest.truncatedReplicasFailPermanently`.
+
+**Cost.** Up to three NameNode calls after a read for which all replicas have failed.

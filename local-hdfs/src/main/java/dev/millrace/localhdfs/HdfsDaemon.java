@@ -51,7 +51,6 @@ public final class HdfsDaemon implements Callable<Integer> {
           entry("dfs.journalnode.http-address", "127.0.0.1:0"),
           entry("dfs.datanode.socket.write.timeout", "60000"),
           entry("dfs.datanode.synconclose", "true"),
-          entry("dfs.datanode.scan.period.hours", "-1"),
           entry("hadoop.security.group.mapping", "org.apache.hadoop.security.NullGroupsMapping"),
           entry("ipc.server.listen.queue.size", "4096"),
           entry("ipc.server.read.threadpool.size", "2"),

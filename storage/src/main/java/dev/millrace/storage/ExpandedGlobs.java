@@ -51,13 +51,17 @@ final class ExpandedGlobs {
     }
   }
 
-  /** Fails for an uncommitted name where another input has none, or for a staging directory that does not supplement its parent. */
+  /**
+   * Fails for an uncommitted name where another input has none, or for a staging directory that
+   * does not supplement its parent.
+   */
   void checkNoUncommittedInput(List<StoragePath> inputs) throws StorageException {
     for (UncommittedInput uncommitted : uncommittedInputs) {
       StoragePath component = uncommitted.component();
       if (ordinaryPositions.contains(uncommitted.position())
           || (STAGING_NAME.matcher(component.getName()).matches()
-              && !(component.equals(uncommitted.input()) && inputs.contains(component.getParent())))) {
+              && !(component.equals(uncommitted.input())
+                  && inputs.contains(component.getParent())))) {
         throw new StorageException(
             "Input %s holds uncommitted data, and a shell may have added it for a glob. Put the glob in quotes, or to read it, name it as '%s%s'"
                 .formatted(

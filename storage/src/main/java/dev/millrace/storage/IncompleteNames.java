@@ -43,14 +43,15 @@ public final class IncompleteNames {
     messagesByPath.put(
         path,
         ("Input %s %s is incomplete, as its %s %s shows. Wait until it is renamed, delete"
-                + " it, or select files with a glob. An input that spells %4$s out reads it.")
-            .formatted(
-                entry.isDirectory() ? "directory" : "file",
-                path,
-                marker.startsWith(".") ? "suffix" : "prefix",
-                marker)
+                    + " it, or select files with a glob. An input that spells %4$s out reads it.")
+                .formatted(
+                    entry.isDirectory() ? "directory" : "file",
+                    path,
+                    marker.startsWith(".") ? "suffix" : "prefix",
+                    marker)
             + (entry.isDirectory() && path.isPartition()
-                ? " If it is part of the partition's value, rename the directory to " + escapeDots(path)
+                ? " If it is part of the partition's value, rename the directory to "
+                    + escapeDots(path)
                 : ""));
   }
 
@@ -80,7 +81,8 @@ public final class IncompleteNames {
   }
 
   /** Returns the part of an entry's name that shows it to be incomplete. */
-  static Optional<String> findMarker(Storage storage, StoragePath path, boolean isDirectory) throws StorageException {
+  static Optional<String> findMarker(Storage storage, StoragePath path, boolean isDirectory)
+      throws StorageException {
     Matcher marker = MARKER.matcher(path.getName());
     return marker.find() && !(isDirectory && isPartitionValue(storage, path, marker))
         ? Optional.of(marker.group())

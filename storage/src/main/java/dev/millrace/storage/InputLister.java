@@ -354,7 +354,8 @@ final class InputLister {
         List.of(),
         () -> {
           boolean found = false;
-          for (LocatedStatus entry : listEntries(directory, _ -> true, (_, _) -> true, this::prefetchListing)) {
+          for (LocatedStatus entry :
+              listEntries(directory, _ -> true, (_, _) -> true, this::prefetchListing)) {
             if (entry.status().isHidden()) {
               skippedPaths.add(entry.status().path());
             } else {
@@ -424,7 +425,8 @@ final class InputLister {
       }
     }
     if (!directory.isLocal()) {
-      ConcurrentCalls.runForEach(directory, selectSubdirectories(entries), child -> prefetch.run(child.path()));
+      ConcurrentCalls.runForEach(
+          directory, selectSubdirectories(entries), child -> prefetch.run(child.path()));
     }
     return entries;
   }
@@ -441,7 +443,8 @@ final class InputLister {
     if (!prefetchedListings.containsKey(base)) {
       prefetchMatches(base, patterns);
       prefetchListing(base);
-      for (FileStatus child : selectSubdirectories(prefetchedListings.getOrDefault(base, List.of()))) {
+      for (FileStatus child :
+          selectSubdirectories(prefetchedListings.getOrDefault(base, List.of()))) {
         directories.addStatus(child);
         prefetchTree(child.path(), patterns);
       }

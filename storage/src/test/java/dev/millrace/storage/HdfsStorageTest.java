@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.millrace.storage.hdfs.HdfsUser;
@@ -13,6 +14,7 @@ import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -21,8 +23,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PrivilegedExceptionAction;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
@@ -267,6 +271,36 @@ class HdfsStorageTest extends StorageContract {
       message = "others that may be intact are unreachable")
   void corruptUnderReplicatedFileFailsPermanentlyForEveryUser() throws IOException {
     StoragePath file = writeFile("input", "x"); // Its replication is 3, on two DataNodes.
+    overwriteReplicas(file, "y");
+
+    try (Storage user = HdfsUser.ofTokens("ana", Map.of(), new TaskTokens()).connect(root)) {
+      assertThatThrownBy(() -> user.readFile(file)).isExactlyInstanceOf(StorageException.class);
+    }
+  }
+
+  /** A read makes each DataNode's block scanner report the replica, and is an outage until then. */
+  @Test
+  @Timeout(60)
+  void truncatedReplicasFailPermanently() throws Exception {
+    StoragePath file = writeFile("input", "x".repeat(10_000));
+    try (var client = new DFSClient(URI.create(hdfs.getRoot().toString()), new Configuration())) {
+      client.setReplication(file.path(), (short) 2);
+    }
+    overwriteReplicas(file, "x".repeat(5_000));
+
+    try (Storage user = HdfsUser.ofTokens("ana", Map.of(), new TaskTokens()).connect(root)) {
+      Throwable failure = catchThrowable(() -> user.readFile(file));
+      while (failure instanceof StorageUnavailableException) {
+        Thread.sleep(100);
+        failure = catchThrowable(() -> user.readFile(file));
+      }
+      assertThat(failure)
+          .isExactlyInstanceOf(StorageException.class)
+          .hasMessageContaining("marked it corrupt");
+    }
+  }
+
+  private static void overwriteReplicas(StoragePath file, String content) throws IOException {
     try (var client = new DFSClient(URI.create(hdfs.getRoot().toString()), new Configuration())) {
       var block = client.getLocatedBlocks(file.path(), 0).get(0).getBlock();
       for (String dataNode : List.of("datanode0", "datanode1")) {
@@ -278,12 +312,8 @@ class HdfsStorageTest extends StorageContract {
                         block.getBlockPoolId(),
                         (block.getBlockId() >> 8) & 31,
                         block.getBlockName())),
-            "y");
+            content);
       }
-    }
-
-    try (Storage user = HdfsUser.ofTokens("ana", Map.of(), new TaskTokens()).connect(root)) {
-      assertThatThrownBy(() -> user.readFile(file)).isExactlyInstanceOf(StorageException.class);
     }
   }
 
@@ -313,6 +343,35 @@ class HdfsStorageTest extends StorageContract {
           .extracting(InputFile::path)
           .containsExactly(expected);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*/sub/x.tsv", "*/sub/x.t?v", "*/sub/*.tsv", "**/x.tsv", "**/*.tsv"})
+  void searchesTheDirectoriesOfASparseGlobConcurrently(String glob) throws IOException {
+    int directoryCount = 40;
+    for (int index = 0; index < directoryCount; index++) {
+      storage.createDirectories(root.resolve(index + "/sub"));
+    }
+    StoragePath expected = writeFile("7/sub/x.tsv", "x");
+    Thread caller = Thread.currentThread();
+    Set<StoragePath> sequentialPaths = new HashSet<>();
+    var recorder =
+        (Storage)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Storage.class},
+                (_, method, arguments) -> {
+                  if (Thread.currentThread().equals(caller)
+                      && arguments[0] instanceof StoragePath path) {
+                    sequentialPaths.add(path);
+                  }
+                  return method.invoke(storage, arguments);
+                });
+
+    assertThat(InputManifest.pinInputs(recorder, List.of(root.resolve(glob))).files())
+        .extracting(InputFile::path)
+        .containsExactly(expected);
+    assertThat(sequentialPaths).hasSizeLessThan(directoryCount);
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.millrace.storage.BulkInputStream;
 import dev.millrace.storage.FileRange;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUnavailableException;
 import dev.millrace.storage.replica.MissingReplicaException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -69,13 +70,14 @@ final class HdfsInput extends BulkInputStream {
       return callHadoop(path, () -> readStream(bytes, offset, length));
     } catch (StorageException e) {
       ChecksumException corruption = fatalCorruption;
-      if (corruption == null && erasureCoding == null) {
+      if (corruption == null && !(e instanceof StorageUnavailableException)) {
         throw e;
       }
       // In this order, one of the two calls sees a DataNode that returns between them.
       boolean mayLackLocations = callHadoop(path, client::mayHaveUnlistedReplicas);
       LocatedBlock block = callHadoop(path, this::locateCurrentBlock).orElse(null);
       // The NameNode omits a group's corrupt blocks from its locations until too few others remain.
+      // A truncated replica gives no checksum error, but the DataNode's block scanner reports it.
       if (block == null || (corruption == null && !block.isCorrupt())) {
         throw e;
       }
