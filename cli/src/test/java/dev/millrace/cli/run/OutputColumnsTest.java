@@ -180,6 +180,25 @@ class OutputColumnsTest extends LocalRunFixture {
     Path job = writeCopyJob("Optional<Long> cost");
     assertThat(computeParts(job, "--output-format=csv", "--output-header"))
         .containsExactly("\"cost\"\n1\n");
+    assertThat(computeParts(job, "--output-header")).containsExactly("\"cost\"\n1\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tsv, key", "csv, key", "tsv, User Agent", "csv, User Agent"})
+  void onlyColumnWithDelimitersIsReadBackByAJobThatMapsLines(String format, String name)
+      throws IOException {
+    List<String> values = List.of("c1|unknown", "c2|5", "c3|7", "c4|9", "27\" tv|1", "a, b; c");
+    for (int index = 0; index < values.size(); index++) {
+      writeInput(index + ".tsv", name + "\n" + values.get(index));
+    }
+    replaceInputByOutput(
+        writeCopyJob("@Column(\"" + name + "\") String value"),
+        "--reducers=1",
+        "--output-header",
+        "--output-format=" + format);
+    String field = format.equals("tsv") && name.equals("key") ? "line" : "*context.parse_csv(line).values()";
+    Path job = writeFile("job.py", "def map(line, context): yield (" + field + ",), None\n");
+    assertThat(computeParts(job, "--header", "--reducers=0").getFirst().lines()).isEqualTo(values);
   }
 
   @Test

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param csvDelimiter the delimiter of the CSV methods that take none
  * @param jsonNames what the first rows of JSON show about the members that the job reads
  * @param guessedFieldCount the number of fields in a record if only the first rows suggest that
- *     fields are quoted; 0 if the quoting is declared or proven, or if there is none
+ *     fields are quoted; 0 if the quoting is declared, or if there is none
+ * @param isQuotingProven whether the first rows have a quoted delimiter and no stray quote
  * @param hasNumericFirstColumn whether the file has no header, and its first rows of one line all
  *     start with a number or a time
  */
@@ -26,6 +27,7 @@ public record TextLayout(
     @Nullable Header header,
     JsonNames jsonNames,
     int guessedFieldCount,
+    boolean isQuotingProven,
     boolean hasNumericFirstColumn) {
   public static final TextLayout LINES = forLines(',', Quoting.NONE);
 
@@ -113,11 +115,11 @@ public record TextLayout(
   /** Returns the layout of lines that only the job interprets. */
   public static TextLayout forLines(char csvDelimiter, Quoting quoting) {
     return new TextLayout(
-        Syntax.LINES, '\t', csvDelimiter, quoting, null, JsonNames.NONE, 0, false);
+        Syntax.LINES, '\t', csvDelimiter, quoting, null, JsonNames.NONE, 0, false, false);
   }
 
   public static TextLayout forJson(JsonNames names) {
-    return new TextLayout(Syntax.JSON, '\t', ',', Quoting.NONE, null, names, 0, false);
+    return new TextLayout(Syntax.JSON, '\t', ',', Quoting.NONE, null, names, 0, false, false);
   }
 
   public boolean isCsv() {

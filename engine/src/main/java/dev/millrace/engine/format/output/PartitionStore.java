@@ -40,6 +40,11 @@ final class PartitionStore implements AutoCloseable {
   private @Nullable RandomAccessFile spill;
   private long spillBytes;
 
+  /** The length of the scratch file, which is written from its start again once it has been read. */
+  private long reservedSpillBytes;
+
+  private long unreadSpillBytes;
+
   PartitionStore(Path spillPath, TaskOutput.Limits limits) {
     this.spillPath = spillPath;
     this.limits = limits;
@@ -99,6 +104,7 @@ final class PartitionStore implements AutoCloseable {
     for (Extent extent : partition.extents) {
       writer.accept(readExtent(extent));
     }
+    partition.extents.clear();
     writer.accept(takeRows(partition));
   }
 
@@ -138,7 +144,10 @@ final class PartitionStore implements AutoCloseable {
       for (Partition partition : partitions) {
         byte[] rows = takeRows(partition);
         if (rows.length > 0) {
-          limits.scratchQuota().accept(rows.length);
+          long growthBytes = Math.max(0, spillBytes + rows.length - reservedSpillBytes);
+          limits.scratchQuota().accept(growthBytes);
+          reservedSpillBytes += growthBytes;
+          unreadSpillBytes += rows.length;
           partition.extents.add(new Extent(spillBytes, rows.length, computeChecksum(rows)));
           spill.write(rows);
           spillBytes += rows.length;
@@ -160,6 +169,10 @@ final class PartitionStore implements AutoCloseable {
       }
     } catch (IOException e) {
       throw TaskFailure.forDiskError(e);
+    }
+    unreadSpillBytes -= rows.length;
+    if (unreadSpillBytes == 0) {
+      spillBytes = 0;
     }
     return rows;
   }

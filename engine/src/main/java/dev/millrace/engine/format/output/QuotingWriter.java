@@ -39,6 +39,13 @@ final class QuotingWriter implements RowWriter {
   private int length;
   private boolean hasQuotedField;
   private boolean isFirstNameQuoted;
+
+  /** Whether a field or a name has needed quotes so far. */
+  private boolean isFileQuoted;
+
+  /** Whether a reader could take the only name for a title above rows with these delimiters. */
+  private boolean quotesOtherDelimiters;
+
   private boolean hasAmbiguousEscapes;
   private long heldRowCount;
 
@@ -55,20 +62,22 @@ final class QuotingWriter implements RowWriter {
     if (hasHeader) {
       heldLines = store.createPartition();
       formatHeader();
-      // In concatenated parts, a second spelling of the only name would be read as a record.
-      if (hasQuotedField
-          || (isCsv
-              && schema.columns().size() == 1
-              && mayNeedQuotes(schema.columns().getFirst().type()))) {
+      isFileQuoted = hasQuotedField;
+      // The quotes tell the only name from a title. In concatenated parts, a second spelling of it
+      // would be read as a record.
+      if (isFileQuoted
+          || (schema.columns().size() == 1 && mayNeedQuotes(schema.columns().getFirst().type()))) {
         quoteFirstName();
       }
+      quotesOtherDelimiters = names.size() == 1 && !HeaderPattern.isOneWord(names.getFirst());
     }
   }
 
   @Override
   public void writeRow(EncodedRow row) {
     boolean isRecord = tryFormatRow(row, 0);
-    if (header != null && !isFirstNameQuoted && (!isRecord || hasQuotedField)) {
+    if (header != null && !isFileQuoted && (!isRecord || hasQuotedField)) {
+      isFileQuoted = true;
       quoteFirstName();
       isRecord = tryFormatRow(row, 0);
     }
@@ -141,7 +150,7 @@ final class QuotingWriter implements RowWriter {
       } else {
         appendField(
             text,
-            index < quotedFieldCount || (isCsv ? needsQuotesInCsv(text) : needsQuotesInTsv(text)));
+            index < quotedFieldCount || (quotesOtherDelimiters && hasDelimiter(text)) || (isCsv ? needsQuotesInCsv(text) : needsQuotesInTsv(text)));
       }
     }
     if (length == 0) {
@@ -190,6 +199,11 @@ final class QuotingWriter implements RowWriter {
     };
   }
 
+  private static boolean hasDelimiter(byte[] text) {
+    return Bytes.findAnyByte(text, 0, text.length, (byte) ',', (byte) ';', (byte) '|') < text.length
+        || Bytes.containsByte(text, 0, text.length, (byte) '\t');
+  }
+
   /** Some readers trim the spaces around a field that has no quotes. */
   private static boolean needsQuotesInCsv(byte[] text) {
     if (text[0] == ' ' || text[text.length - 1] == ' ') {
@@ -210,7 +224,7 @@ final class QuotingWriter implements RowWriter {
       index++;
     }
     return text[index] == '"'
-        || (isFirstNameQuoted && Bytes.containsByte(text, 0, text.length, (byte) '"'))
+        || (isFileQuoted && Bytes.containsByte(text, 0, text.length, (byte) '"'))
         || Bytes.findAnyByte(text, 0, text.length, (byte) '\t', (byte) '\n', (byte) '\r')
             < text.length;
   }

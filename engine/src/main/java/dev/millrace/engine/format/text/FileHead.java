@@ -128,7 +128,7 @@ final class FileHead {
       char delimiter = options.getCsvDelimiter();
       Quoting quoting = options.findQuoting().orElse(Quoting.DOUBLE);
       return new TextLayout(
-          Syntax.CSV, delimiter, delimiter, quoting, null, JsonNames.NONE, 0, false);
+          Syntax.CSV, delimiter, delimiter, quoting, null, JsonNames.NONE, 0, false, false);
     }
     return options.syntax() == Syntax.JSON
         ? TextLayout.forJson(JsonNames.NONE)

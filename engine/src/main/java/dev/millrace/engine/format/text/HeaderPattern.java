@@ -7,10 +7,13 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Matches the lines that repeat a header, with its names in the same order or in another. */
 public final class HeaderPattern {
+  private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}_]+");
+
   private final char delimiter;
   private final List<byte[]> equalLines = new ArrayList<>();
 
@@ -43,6 +46,11 @@ public final class HeaderPattern {
         alphabet.set(value & 0xdf);
       }
     }
+  }
+
+  /** Returns whether no writer has to quote {@code name}, so that quotes mark it as a header. */
+  public static boolean isOneWord(String name) {
+    return WORD.matcher(name).matches();
   }
 
   /** Returns whether {@code bytes[start, end)} has the header's names in any order. */

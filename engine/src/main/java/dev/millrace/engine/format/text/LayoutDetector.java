@@ -47,6 +47,7 @@ final class LayoutDetector {
   private static final Pattern NUMBER_WITH_COMMAS =
       Pattern.compile("[-+]?\\d[^,;|\\t]*(,\\d{3})*,\\d[^,;|\\t]*");
 
+  private static final Pattern LOWER_CASE_NAME = Pattern.compile("[a-z]\\w*");
   private static final Pattern MISSING_VALUE = Pattern.compile("(?i)n/?a|none|-");
   private static final Pattern JSON_START = Pattern.compile("\\s*(\\{|\\[\\s*(\\{|$))");
   private static final Pattern DELIMITING_COMMA = Pattern.compile("(?<!\\d),(?! )|,(?![\\d ])");
@@ -131,6 +132,7 @@ final class LayoutDetector {
       }
       if (rows.isEmpty()
           || countSplitRows(candidate) * rows.size() > countSplitRows(rows) * candidate.size()
+          || (isCsv && explainsStrayQuotes(candidate, rows))
           || (rows.getFirst().delimiter == ','
               && (delimiter == ';'
                   ? hasCommasOnlyInValues(candidate)
@@ -144,9 +146,6 @@ final class LayoutDetector {
       return options.getLineLayout();
     }
     int width = findCommonWidth(rows);
-    boolean isProven =
-        hasQuotedDelimiter(rows, width)
-            && rows.stream().noneMatch(row -> row.hasStrayQuote || row.isMalformed);
     return new TextLayout(
         Syntax.CSV,
         delimiter,
@@ -154,8 +153,21 @@ final class LayoutDetector {
         quoting,
         null,
         JsonNames.NONE,
-        ((isCsv && !options.declaresOnlyDelimiter()) || isProven) ? 0 : width,
+        isCsv && !options.declaresOnlyDelimiter() ? 0 : width,
+        provesQuoting(rows, width),
         hasNumericFirstColumn(rows));
+  }
+
+  /** Returns whether the quotes that are stray in {@code otherRows} enclose fields of a table. */
+  private static boolean explainsStrayQuotes(List<SampleRow> rows, List<SampleRow> otherRows) {
+    return hasStrayQuote(otherRows)
+        && !hasStrayQuote(rows)
+        && rows.getFirst().getWidth() > 1
+        && hasEqualWidths(rows);
+  }
+
+  private static boolean hasStrayQuote(List<SampleRow> rows) {
+    return rows.stream().anyMatch(row -> row.hasStrayQuote || row.isMalformed);
   }
 
   private static boolean hasNumericFirstColumn(List<SampleRow> rows) {
@@ -280,6 +292,7 @@ final class LayoutDetector {
       if (start > firstStart
           && row.countValues() >= 2 * titleWidth
           && !row.values.getFirst().startsWith("# ")
+          && !isBelowQuotedName(row)
           && (COLUMN_NAME.matcher(row.values.getFirst()).matches()
               || start != expectedRecordStart
               || !matchesNextRows(row))
@@ -304,6 +317,20 @@ final class LayoutDetector {
       throw createAmbiguousHeaderError(ambiguousStart);
     }
     return firstStart;
+  }
+
+  /**
+   * Returns whether the first line is a word in quotes, as Millrace writes the name of an only
+   * column, and {@code row} starts without one. A writer that quotes such a title also quotes the
+   * header.
+   */
+  private boolean isBelowQuotedName(SampleRow row) {
+    String firstLine = sample.getLineText(0);
+    return row.line[0] != '"'
+        && firstLine.length() > 2
+        && firstLine.startsWith("\"")
+        && firstLine.endsWith("\"")
+        && HeaderPattern.isOneWord(firstLine.substring(1, firstLine.length() - 1));
   }
 
   /** Returns whether {@code row} and the rows below it are one number each, or share a text. */
@@ -377,9 +404,8 @@ final class LayoutDetector {
             types.numericColumnIndex,
             createRecordTest(types, header, rows)),
         JsonNames.NONE,
-        isQuoted && !isCsv && !header.hasQuotedField && !hasQuotedDelimiter(rows, width)
-            ? width
-            : 0,
+        isQuoted && !isCsv && !header.hasQuotedField ? width : 0,
+        provesQuoting(rows, width),
         false);
   }
 
@@ -394,6 +420,10 @@ final class LayoutDetector {
       rows.stream().map(SampleRow::getWidth).filter(width -> width > 1).forEach(widths::add);
     }
     return values -> widths.contains(values.size());
+  }
+
+  private static boolean provesQuoting(List<SampleRow> rows, int width) {
+    return hasQuotedDelimiter(rows, width) && !hasStrayQuote(rows);
   }
 
   /** Returns whether a row of one line has {@code width} fields only if quotes are not data. */
@@ -415,10 +445,10 @@ final class LayoutDetector {
   private void checkSingleColumnHeader(SampleRow header, List<SampleRow> rows)
       throws InvalidInputException {
     SampleRow previous = header;
-    boolean needsBothSigns = header.values.getFirst().matches("[a-z]\\w*");
+    boolean needsBothSigns = LOWER_CASE_NAME.matcher(header.values.getFirst()).matches();
     for (int index = 0; index + 1 < rows.size() && !isNumeric(rows.get(index)); index++) {
       SampleRow row = rows.get(index);
-      if (isText(row) && !row.isComment() && !Arrays.equals(row.line, header.line)) {
+      if (isText(row) && !row.isComment() && !isBelowQuotedName(row) && !Arrays.equals(row.line, header.line)) {
         int start = findNextRowStart(previous);
         // Equal gaps before and after a row are double spacing.
         boolean followsGap =
@@ -471,11 +501,22 @@ final class LayoutDetector {
       boolean isGap = row.isComment() || row.countValues() == 0 || isSeparatorHint(row);
       boolean mayBeHeader =
           (!isGap && row.nextStart < start && header.values.containsAll(row.values))
-              || (needsGap && row.nextStart == start && !isGap);
+              || (row.nextStart == start && !isGap && (needsGap || mayNameOnlyColumn(row)));
       if (mayBeHeader || mayBeRecord(row, types)) {
         throw createAmbiguousHeaderError(start);
       }
     }
+  }
+
+  /**
+   * The values below such a name may hold the delimiters that make them look like a table. A tab,
+   * or a comma in CSV, would be quoted.
+   */
+  private boolean mayNameOnlyColumn(SampleRow titleRow) {
+    return requestedNames.isEmpty()
+        && titleRow.delimiter != '\t'
+        && !(isCsv && titleRow.delimiter == ',')
+        && LOWER_CASE_NAME.matcher(new String(titleRow.line, UTF_8)).matches();
   }
 
   /**

@@ -35,6 +35,9 @@ final class MultiLineRecords {
     if (width == 0 || !Bytes.containsByte(bytes, start, end, (byte) '\n')) {
       return false;
     }
+    if (layout.isQuotingProven()) {
+      return areWholeRows(layout, splitLines(bytes, start, end, layout.delimiter()));
+    }
     int quotedDelimiterCount =
         Bytes.countByte(bytes, start, end, (byte) layout.delimiter()) - (width - 1);
     if (layout.header() != null) {
@@ -75,6 +78,24 @@ final class MultiLineRecords {
   }
 
   /**
+   * Returns whether each of {@code lines} is a record without the padding of a text, and they are
+   * more than two or have a number in the same column.
+   */
+  private static boolean areWholeRows(TextLayout layout, List<SampleRow> lines) {
+    int width = layout.guessedFieldCount();
+    TextLayout.Header header = layout.header();
+    return width > 1
+        && lines.stream()
+            .allMatch(
+                line ->
+                    line.getWidth() == width
+                        && !hasPaddedSecondField(line)
+                        && !isIndentedText(line)
+                        && (header == null || header.recordTest().test(line.values)))
+        && (lines.size() > 2 || haveNumbersInOneColumn(lines, width));
+  }
+
+  /**
    * Returns whether {@code line} differs from the row that {@code firstLine} starts as "Paris, FR"
    * does from "51,": by a text in place of a number, and by a space after the first delimiter.
    */
@@ -110,9 +131,12 @@ final class MultiLineRecords {
    * whole row lies between those two, or they have a number in the same column.
    */
   static boolean hasTableRows(SampleRow row) {
-    List<SampleRow> lines = splitLines(row);
-    return hasInnerRecord(row)
-        || IntStream.range(0, row.getWidth())
+    return hasInnerRecord(row) || haveNumbersInOneColumn(splitLines(row), row.getWidth());
+  }
+
+  /** Compares the first and the last of {@code lines}, which have at least {@code width} fields. */
+  private static boolean haveNumbersInOneColumn(List<SampleRow> lines, int width) {
+    return IntStream.range(0, width)
             .anyMatch(
                 index -> hasNumber(lines.getFirst(), index) && hasNumber(lines.getLast(), index));
   }

@@ -181,6 +181,18 @@ final class TaskOutputTest {
   }
 
   @Test
+  void laterRowGroupsReuseTheScratchSpaceOfTheFirst() throws Exception {
+    runJob(GenerateEvents.class, 0, createOptions(OutputFormat.PARQUET), "a\t1048576");
+    long rowGroupBytes = scratchBytes;
+    scratchBytes = 0;
+    Path output =
+        runJob(GenerateEvents.class, 0, createOptions(OutputFormat.PARQUET), "a\t1048576\nb\t500000");
+    assertThat(scratchBytes).isEqualTo(rowGroupBytes);
+    assertThat(queryRows("SELECT count(*), sum(number) FROM '" + output + "/*.parquet'"))
+        .containsExactly("1548576|674755039600");
+  }
+
+  @Test
   void largeParquetHasSeveralRowGroupsAndTheSameBytesEachTime() throws Exception {
     Path file =
         runJob(GenerateEvents.class, 0, createOptions(OutputFormat.PARQUET), "a\t1100000")

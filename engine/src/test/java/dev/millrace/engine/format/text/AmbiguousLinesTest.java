@@ -406,12 +406,68 @@ class AmbiguousLinesTest {
         .hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"c1|unknown\nc2|5\nc3|7\nc4|9\n", "c1;US\nc2;DE\n", "unknown\n1\n2\n"})
+  void onlyColumnMayHoldDelimiters(String rows) {
+    JobTester tester = createTester(PrintLines.class, "a", "\"Key\"\n" + rows).enableHeader();
+    assertThat(tester.runJob().getRows()).isEqualTo(rows.lines().toList());
+  }
+
   @Test
-  @ExpectedFailure(bug = "own-one-column-output-with-delimiters", message = "c1|unknown")
-  void onlyColumnMayHoldDelimiters() {
+  void unquotedNameDirectlyAboveDelimitersNeedsAnOption() {
     String content = "key\nc1|unknown\nc2|5\nc3|7\nc4|9\n";
-    assertThat(createTester(PrintLines.class, "a", content).enableHeader().runJob().getRows())
+    JobTester tester = createTester(PrintLines.class, "a", content).enableHeader();
+    assertThatThrownBy(tester::runJob).hasMessageContaining("--header-line");
+    assertThat(tester.setInputOption(InputOption.HEADER_LINE, "1").runJob().getRows())
         .isEqualTo(content.lines().skip(1).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Report\nid,cost\n",
+        "sales\nid,cost\n",
+        "sales\n\nid,cost\n",
+        "sales,\nid,cost\n",
+        "\"Report\"\n\"id\",\"cost\"\n",
+        "\"Campaign report\"\nid,cost\n"
+      })
+  void titleUnlikeTheNameOfAnOnlyColumnIsSkipped(String head) {
+    JobTester tester = createTester(PrintLines.class, "a.csv", head + "c1,5\nc2,7\n").enableHeader();
+    assertThat(tester.runJob().getRows()).containsExactly("c1,5", "c2,7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"summer,2\nhat,3\ntv 27\",4\n",
+        "\"summer,2\ntv 27\",4\n",
+        "\"summer,US\nhat,DE\ntv 27\",US\n",
+        "\"summer, US\ntv 27\", US\n5\" disk,US\n"
+      })
+  void quotedDelimiterDoesNotLetStrayQuotesJoinWholeRows(String lines) {
+    String rows = "\"shoes, red\",1\n" + lines + "sock,5\n";
+    JobTester tester = createTester(PrintLines.class, "a", "query,cost\n" + rows).enableHeader();
+    assertThatThrownBy(tester::runJob).hasMessageContaining("--quoting");
+    assertThat(tester.setInputOption(InputOption.QUOTING, "double").runJob().getRows())
+        .anyMatch(row -> row.contains("summer") && row.contains("tv 27"));
+    assertThatThrownBy(createTester(PrintLines.class, "a", rows)::runJob)
+        .hasMessageContaining("--input-format");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Main St\n75001, Paris", "Hello\nThanks,", "Jo\nApt 4, Floor 2\nLeeds, UK"})
+  void provenQuotingJoinsTheLinesOfAText(String text) {
+    String content = "id,note\n1,\"a, b\"\n2,\"" + text + "\"\n";
+    assertThat(createTester(PrintLines.class, "a", content).enableHeader().runJob().getRows())
+        .hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {";", "|"})
+  void commasOnEveryLineOfQuotedFieldsAreNoDelimiters(String delimiter) {
+    String content = "c1;\"red,6\nhat,8\"\nc2;tv,6\nc3;\"red,9\ntv,9\"\n".replace(";", delimiter);
+    assertThat(createTester(PrintLines.class, "a.csv", content).runJob().getRows()).hasSize(3);
   }
 
   @Test
