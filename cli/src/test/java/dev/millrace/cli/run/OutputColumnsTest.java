@@ -196,7 +196,8 @@ class OutputColumnsTest extends LocalRunFixture {
         "--reducers=1",
         "--output-header",
         "--output-format=" + format);
-    String field = format.equals("tsv") && name.equals("key") ? "line" : "*context.parse_csv(line).values()";
+    String field =
+        format.equals("tsv") && name.equals("key") ? "line" : "*context.parse_csv(line).values()";
     Path job = writeFile("job.py", "def map(line, context): yield (" + field + ",), None\n");
     assertThat(computeParts(job, "--header", "--reducers=0").getFirst().lines()).isEqualTo(values);
   }

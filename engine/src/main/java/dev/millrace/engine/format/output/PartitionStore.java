@@ -40,7 +40,9 @@ final class PartitionStore implements AutoCloseable {
   private @Nullable RandomAccessFile spill;
   private long spillBytes;
 
-  /** The length of the scratch file, which is written from its start again once it has been read. */
+  /**
+   * The length of the scratch file, which is written from its start again once it has been read.
+   */
   private long reservedSpillBytes;
 
   private long unreadSpillBytes;

@@ -150,7 +150,9 @@ final class QuotingWriter implements RowWriter {
       } else {
         appendField(
             text,
-            index < quotedFieldCount || (quotesOtherDelimiters && hasDelimiter(text)) || (isCsv ? needsQuotesInCsv(text) : needsQuotesInTsv(text)));
+            index < quotedFieldCount
+                || (quotesOtherDelimiters && hasDelimiter(text))
+                || (isCsv ? needsQuotesInCsv(text) : needsQuotesInTsv(text)));
       }
     }
     if (length == 0) {

@@ -30,7 +30,8 @@ public final class TaskOutput implements AutoCloseable {
   /**
    * Bounds the rows of a partitioned output, which are held until the task ends.
    *
-   * @param scratchQuota called before each write to a scratch file, with the bytes that it adds; may throw
+   * @param scratchQuota called before each write to a scratch file, with the bytes that it adds;
+   *     may throw
    */
   public record Limits(long bufferBytes, LongConsumer scratchQuota) {
     public static final long MAX_BUFFER_BYTES = 32 << 20;

@@ -448,7 +448,10 @@ final class LayoutDetector {
     boolean needsBothSigns = LOWER_CASE_NAME.matcher(header.values.getFirst()).matches();
     for (int index = 0; index + 1 < rows.size() && !isNumeric(rows.get(index)); index++) {
       SampleRow row = rows.get(index);
-      if (isText(row) && !row.isComment() && !isBelowQuotedName(row) && !Arrays.equals(row.line, header.line)) {
+      if (isText(row)
+          && !row.isComment()
+          && !isBelowQuotedName(row)
+          && !Arrays.equals(row.line, header.line)) {
         int start = findNextRowStart(previous);
         // Equal gaps before and after a row are double spacing.
         boolean followsGap =

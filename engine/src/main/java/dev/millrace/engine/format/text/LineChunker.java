@@ -99,7 +99,10 @@ final class LineChunker {
     this.tally = tally;
     this.strayQuoteSearch = strayQuoteSearch;
     hasGuessedDelimiter =
-        layout.header() == null && layout.guessedFieldCount() > 0 && !layout.isQuotingProven() && !options.declaresCsv();
+        layout.header() == null
+            && layout.guessedFieldCount() > 0
+            && !layout.isQuotingProven()
+            && !options.declaresCsv();
     checksTsvRecords =
         options.mayHaveQuotedTsv()
             && (layout.syntax() == Syntax.LINES

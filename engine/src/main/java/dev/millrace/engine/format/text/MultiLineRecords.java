@@ -78,8 +78,8 @@ final class MultiLineRecords {
   }
 
   /**
-   * Returns whether each of {@code lines} is a record without the padding of a text, and they are
-   * more than two or have a number in the same column.
+   * Returns whether each of {@code lines} is a record without the padding of a text, with numbers
+   * in the same columns as the others. Two lines need a number.
    */
   private static boolean areWholeRows(TextLayout layout, List<SampleRow> lines) {
     int width = layout.guessedFieldCount();
@@ -92,7 +92,12 @@ final class MultiLineRecords {
                         && !hasPaddedSecondField(line)
                         && !isIndentedText(line)
                         && (header == null || header.recordTest().test(line.values)))
+        && lines.stream().map(MultiLineRecords::markNumbers).distinct().count() == 1
         && (lines.size() > 2 || haveNumbersInOneColumn(lines, width));
+  }
+
+  private static List<Boolean> markNumbers(SampleRow line) {
+    return line.values.stream().map(ColumnTypes::isNumber).toList();
   }
 
   /**
@@ -137,8 +142,7 @@ final class MultiLineRecords {
   /** Compares the first and the last of {@code lines}, which have at least {@code width} fields. */
   private static boolean haveNumbersInOneColumn(List<SampleRow> lines, int width) {
     return IntStream.range(0, width)
-            .anyMatch(
-                index -> hasNumber(lines.getFirst(), index) && hasNumber(lines.getLast(), index));
+        .anyMatch(index -> hasNumber(lines.getFirst(), index) && hasNumber(lines.getLast(), index));
   }
 
   private static boolean hasNumber(SampleRow line, int columnIndex) {

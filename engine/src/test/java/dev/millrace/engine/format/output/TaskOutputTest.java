@@ -186,7 +186,8 @@ final class TaskOutputTest {
     long rowGroupBytes = scratchBytes;
     scratchBytes = 0;
     Path output =
-        runJob(GenerateEvents.class, 0, createOptions(OutputFormat.PARQUET), "a\t1048576\nb\t500000");
+        runJob(
+            GenerateEvents.class, 0, createOptions(OutputFormat.PARQUET), "a\t1048576\nb\t500000");
     assertThat(scratchBytes).isEqualTo(rowGroupBytes);
     assertThat(queryRows("SELECT count(*), sum(number) FROM '" + output + "/*.parquet'"))
         .containsExactly("1548576|674755039600");

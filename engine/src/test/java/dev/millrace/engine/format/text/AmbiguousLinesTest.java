@@ -433,7 +433,8 @@ class AmbiguousLinesTest {
         "\"Campaign report\"\nid,cost\n"
       })
   void titleUnlikeTheNameOfAnOnlyColumnIsSkipped(String head) {
-    JobTester tester = createTester(PrintLines.class, "a.csv", head + "c1,5\nc2,7\n").enableHeader();
+    JobTester tester =
+        createTester(PrintLines.class, "a.csv", head + "c1,5\nc2,7\n").enableHeader();
     assertThat(tester.runJob().getRows()).containsExactly("c1,5", "c2,7");
   }
 
@@ -456,11 +457,18 @@ class AmbiguousLinesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Main St\n75001, Paris", "Hello\nThanks,", "Jo\nApt 4, Floor 2\nLeeds, UK"})
+  @ValueSource(
+      strings = {"Main St\n75001, Paris", "Hello\nThanks,", "Jo\nApt 4, Floor 2\nLeeds, UK"})
   void provenQuotingJoinsTheLinesOfAText(String text) {
     String content = "id,note\n1,\"a, b\"\n2,\"" + text + "\"\n";
     assertThat(createTester(PrintLines.class, "a", content).enableHeader().runJob().getRows())
         .hasSize(2);
+  }
+
+  @Test
+  void provenQuotingJoinsLinesWithNumbersInOtherColumns() {
+    String content = "1,\"hat,5\nsock,3\",60.84\n2,\"shoes,8\",56.2\n";
+    assertThat(createTester(PrintLines.class, "a", content).runJob().getRows()).hasSize(2);
   }
 
   @ParameterizedTest
