@@ -31,7 +31,7 @@ class JavaSemanticsTest extends LocalRunFixture {
 
   @Test
   void voidValueHasNoColumn() throws IOException {
-    assertThat(computeParts(writeJob(""), "--output-header")).containsExactly("key\nx\n");
+    assertThat(computeParts(writeJob(""), "--output-header")).containsExactly("\"key\"\nx\n");
   }
 
   @ParameterizedTest
