@@ -1,4 +1,4 @@
-# The Text check failed correct jobs
+# The Text check failed correct jobs, and then missed wrong ones
 
 Found by a model checking the fixes of job programs. It failed a `get` that falls back to `key.toString()`, a `contains` over a converting `indexOf`,
 and a generic record of the JDK. It came with the fix of [text-misses-string-in-map-subclass](bug-text-misses-string-in-map-subclass.md), and was
@@ -6,18 +6,16 @@ never released.
 
 **Cause.** It knew only the called method's name, and could not open the JDK's fields.
 
-**Fix.** An overriding lookup is not checked inside if it converts and has a loop or two calls that can find a key, as a retry needs (counting
-neither loops nor matches of strings failed two correct fallbacks). A concatenation converts too, and so does a method or lambda of the same
-class that converts. A fallback that converts in another class still fails the job; lookups that the JDK implements through an override count as overridden; the JDK's
-records are skipped. A generic record's constructor still runs once more if the compared types differ.
+**Fix.** A miss inside a job's own lookup method is deferred until that method returns or throws. It is dropped if the same container is searched again
+with the converted key, or if the result is the one that the converted key gives. Lookups that the JDK implements through an override count as overridden,
+and the JDK's records are skipped. A generic record's constructor still runs once more if the compared types differ.
 
-**Test.** `TextComparisonTest.correctJarRuns` and `missInAnOverrideThatCallsToStringForAnotherPurposeFails`.
+**Rejected.** Three earlier fixes guessed from the bytecode whether an override retries, and left it unchecked if so. Models checking them found each wrong
+in both directions. Correct fallbacks failed if they used a loop (text-check-fails-fallback-override), or converted in a helper, a lambda
+(text-check-fails-delegating-fallback) or another class. A log message with the key turned the check off, and a job committed 0 for 14
+(log-message-disables-text-check, found by a model testing the core). Calling the override again with the converted key would repeat the job's side effects.
 
-**Rejected.** Calling the override again with the converted key would show whether the miss matters, but would repeat the job's side effects.
+**Test.** `TextComparisonTest.correctJarRuns`, `missThatStaticTypesDoNotShowFailsAJar` and `missInAnOverrideThatAlsoLooksUpAnotherConvertedKeyFails`.
 
-**Cost.** A miss is not found inside an override that converts and searches twice for another purpose than a retry.
-
-**Open.** `TextComparisonTest.missInAnOverrideThatAlsoLooksUpAnotherConvertedKeyFails` is expected to fail.
-
-**Later finds**, by models checking the fix. Correct fallbacks failed the job if they used a loop or a match of strings (text-check-fails-fallback-override), or
-converted in a helper, a lambda or a concatenation (text-check-fails-delegating-fallback). Both are fixed as described above, with cases in `correctJarRuns`.
+**Cost.** Each call of a job's own `get`, `contains` and the like allocates a small object and sets a thread-local. A `get` fails the job if its fallback scans the
+entries and then changes the value that it found. A `contains` that converts its key and answers true is trusted.

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.millrace.api.Text;
 import dev.millrace.cli.compile.JobCompiler;
 import dev.millrace.cli.support.Distribution;
-import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.spi.ToolProvider;
@@ -52,6 +51,10 @@ class TextComparisonTest extends LocalRunFixture {
         "new HashSet<>(Set.of(\"c1\")) { public boolean contains(Object key) { return super.contains(key); } public Iterator<String> iterator() { throw new Error(); } }.contains(text)",
         "new HashMap<>(Map.of(\"c1\", true)) { public Boolean get(Object key) { Boolean value = super.get(key); if (value == null && key.toString().isBlank()) System.err.println(\"blank: \" + key.toString()); return value != null; } }.get(text)",
         "new HashSet<>(Set.of(\"c1\")) { public boolean contains(Object key) { return super.contains(key) || isDefault(key); } private boolean isDefault(Object key) { return key == null; } }.contains(text)",
+        "new HashMap<>(Map.of(\"c1\", true)) { public Boolean get(Object key) { if (super.containsKey(key)) return super.get(key); String message = \"no rate for \" + key; return message.isEmpty(); } }.get(text)",
+        "new HashMap<>(Map.of(\"c1\", true)) { public Boolean get(Object key) { return Objects.requireNonNull(super.get(key), key.toString()); } }.get(text)",
+        "new HashSet<>(Set.of(\"c1\")) { public boolean contains(Object key) { return super.contains(key) || Set.of(\"c9\").contains(key.toString()); } }.contains(text)",
+        "new Object() { boolean contains(Object key) { String message = \"checking \" + key; return !refill(\"c1\").contains(key); } }.contains(text)",
         "text.equals(Objects.<Object>requireNonNull(\"c1\"))",
         "Objects.equals(Objects.<Object>requireNonNull(\"c1\"), text)",
         "Collections.disjoint(List.of(text), refill(\"c1\"))",
@@ -112,6 +115,12 @@ class TextComparisonTest extends LocalRunFixture {
         "new HashSet<>(Set.of(\"c1\")) { public boolean contains(Object key) { return super.contains(key) || hasName(key); } private boolean hasName(Object key) { return super.contains(key.toString()); } }.contains(text)",
         "new HashSet<>(Set.of(\"c1\")) { public boolean contains(Object key) { return super.contains(key) || super.contains(\"\" + key); } }.contains(text)",
         "new HashSet<>(Set.of(\"c1\")) { public boolean contains(Object key) { return super.contains(key) || stream().anyMatch(name -> name.equals(key.toString())); } }.contains(text)",
+        "new HashSet<>(Set.of(\"c1\")) { public boolean contains(Object key) { return super.contains(key) || super.contains(Keys.convertKey(key)); } }.contains(text)",
+        "new HashSet<>(Set.of(\"c1\")) { public boolean contains(Object key) { return super.contains(key) || Keys.searchKey(this, key); } }.contains(text)",
+        "new HashMap<>(Map.of(\"c1\", true)) { public Boolean get(Object key) { return super.containsKey(key) || Keys.searchKey(keySet(), key); } }.get(text)",
+        "new HashSet<>(Set.of(\"c1\")) { public boolean contains(Object key) { return has(key) || has(Keys.convertKey(key)); } private boolean has(Object key) { return super.contains(key); } }.contains(text)",
+        "new Object() { final Map<?, Long> rates = Map.of(\"c1\", 7L); synchronized long get(Object key) { try { return rates.get(key); } catch (NullPointerException e) { return 2 * rates.get(Keys.convertKey(key)); } } }.get(text) == 14",
+        "!new HashSet<>(Set.of(\"c1\")) { public boolean containsAll(Collection<?> keys) { return super.containsAll(keys) || super.containsAll(keys.stream().map(Keys::convertKey).toList()); } }.containsAll(List.of(text, Text.of(\"c2\")))",
         "convertingNames.contains(text)"
       })
   void correctJarRuns(String condition) throws IOException {
@@ -175,7 +184,6 @@ class TextComparisonTest extends LocalRunFixture {
   }
 
   @Test
-  @ExpectedFailure(bug = "text-check-fails-converting-subclass", message = "exit code after a miss")
   void missInAnOverrideThatAlsoLooksUpAnotherConvertedKeyFails() throws IOException {
     writeInput("a", "c1\n");
     String condition =
@@ -257,6 +265,11 @@ class TextComparisonTest extends LocalRunFixture {
               List.of("c1").stream().collect(java.util.stream.Collectors.toSet());
           final Set<String> sortedNames = new TreeSet<>(Comparator.<Object, String>comparing(Object::toString));
           Set<String> convertingNames = new HashSet<>();
+
+          static class Keys {
+            static Object convertKey(Object key) { return key.toString(); }
+            static boolean searchKey(Set<String> names, Object key) { return names.stream().anyMatch(key.toString()::equalsIgnoreCase); }
+          }
 
           record Pair<A, B>(A first, B second) {}
 

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Lets {@link TextChecks} read a job's collections and maps without running the job's code. */
@@ -73,12 +74,22 @@ final class ContainerAccess {
       };
 
   private static final ClassValue<Optional<MethodHandle>> SUPER_ACCESSORS =
-      new ClassValue<>() {
-        @Override
-        protected Optional<MethodHandle> computeValue(Class<?> type) {
-          return findSuperAccessor(type);
-        }
-      };
+      cacheSuperMethod(
+          type ->
+              Map.class.isAssignableFrom(type)
+                  ? findSuperMethod(type, "keySet", MethodType.methodType(Set.class))
+                  : findSuperMethod(type, "spliterator", MethodType.methodType(Spliterator.class)));
+
+  private static final ClassValue<Optional<MethodHandle>> SUPER_GETTERS =
+      cacheSuperMethod(type -> findSuperMethod(type, "get", MethodType.genericMethodType(1)));
+
+  private static final ClassValue<Optional<MethodHandle>> SUPER_TESTS =
+      cacheSuperMethod(
+          type ->
+              findSuperMethod(
+                  type,
+                  Map.class.isAssignableFrom(type) ? "containsKey" : "contains",
+                  MethodType.methodType(boolean.class, Object.class)));
 
   private ContainerAccess() {}
 
@@ -93,14 +104,36 @@ final class ContainerAccess {
 
   /** Iterates over a subclass's elements or keys as its superclass does; null if it cannot. */
   static @Nullable Iterator<?> iterateWithoutOverrides(Object container) {
-    MethodHandle accessor = SUPER_ACCESSORS.get(container.getClass()).orElse(null);
+    return switch (callSuperMethod(SUPER_ACCESSORS, container)) {
+      case Set<?> keys -> keys.iterator();
+      case Spliterator<?> elements -> Spliterators.iterator(elements);
+      case null, default -> null;
+    };
+  }
+
+  /** Returns whether {@link #containsKey} accepts an iterable subclass. */
+  static boolean isHashed(Object container) {
+    return container instanceof Map || container instanceof Set;
+  }
+
+  /** Looks {@code key} up as the superclass does. That of a ConcurrentHashMap would call get. */
+  static boolean containsKey(Object container, @Nullable Object key) {
+    return container instanceof ConcurrentHashMap<?, ?> map
+        ? getValue(map, key) != null
+        : Boolean.TRUE.equals(callSuperMethod(SUPER_TESTS, container, key));
+  }
+
+  static @Nullable Object getValue(Map<?, ?> map, @Nullable Object key) {
+    return isStandard(map) ? map.get(key) : callSuperMethod(SUPER_GETTERS, map, key);
+  }
+
+  private static @Nullable Object callSuperMethod(
+      ClassValue<Optional<MethodHandle>> methods, Object container, @Nullable Object... key) {
+    MethodHandle method = methods.get(container.getClass()).orElse(null);
     try {
-      Object result = accessor == null ? null : accessor.invoke(container);
-      return switch (result) {
-        case Set<?> keys -> keys.iterator();
-        case Spliterator<?> elements -> Spliterators.iterator(elements);
-        case null, default -> null;
-      };
+      return method == null
+          ? null
+          : key.length == 0 ? method.invoke(container) : method.invoke(container, key[0]);
     } catch (Error error) {
       throw error;
     } catch (Throwable _) {
@@ -108,22 +141,28 @@ final class ContainerAccess {
     }
   }
 
-  private static Optional<MethodHandle> findSuperAccessor(Class<?> type) {
+  private static ClassValue<Optional<MethodHandle>> cacheSuperMethod(
+      Function<Class<?>, Optional<MethodHandle>> finder) {
+    return new ClassValue<>() {
+      @Override
+      protected Optional<MethodHandle> computeValue(Class<?> type) {
+        return finder.apply(type);
+      }
+    };
+  }
+
+  private static Optional<MethodHandle> findSuperMethod(
+      Class<?> type, String name, MethodType methodType) {
     if (ITERABLE_SUPERCLASSES.stream().noneMatch(superclass -> superclass.isAssignableFrom(type))) {
       return Optional.empty();
     }
     if (!isStandardClass(type.getSuperclass())) {
-      return findSuperAccessor(type.getSuperclass());
+      return findSuperMethod(type.getSuperclass(), name, methodType);
     }
-    boolean isMap = Map.class.isAssignableFrom(type);
     try {
       return Optional.of(
           MethodHandles.privateLookupIn(type, MethodHandles.lookup())
-              .findSpecial(
-                  type.getSuperclass(),
-                  isMap ? "keySet" : "spliterator",
-                  MethodType.methodType(isMap ? Set.class : Spliterator.class),
-                  type));
+              .findSpecial(type.getSuperclass(), name, methodType, type));
     } catch (ReflectiveOperationException _) {
       return Optional.empty();
     }

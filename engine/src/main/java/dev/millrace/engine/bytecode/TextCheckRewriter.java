@@ -12,25 +12,21 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.MethodHandleEntry;
-import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.LabelTarget;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
-import java.util.HashSet;
+import java.lang.reflect.AccessFlag;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -70,19 +66,6 @@ public final class TextCheckRewriter {
       Map.of(
           "java/util/Collections.frequency", "checkLookup",
           "java/util/Collections.disjoint", "checkBulkLookup");
-  private static final Set<String> KEY_CONVERSIONS =
-      Set.of(
-          "java/lang/Object.toString",
-          "java/lang/CharSequence.toString",
-          "java/lang/String.valueOf",
-          "dev/millrace/api/Text.toString",
-          "dev/millrace/api/Text.of");
-  private static final Pattern VALUE_METHOD =
-      Pattern.compile(
-          "java/lang/(String|StringBuilder|Boolean|Integer|Long|Double)\\.(?!equals|contentEquals|compareTo).*");
-  private static final Pattern STRING_MATCH =
-      Pattern.compile(
-          "java/lang/String\\.(matches|startsWith|endsWith|contains|regionMatches|indexOf)");
   private static final String IS_EQUAL = "java/util/function/Predicate.isEqual";
 
   private TextCheckRewriter() {}
@@ -105,10 +88,11 @@ public final class TextCheckRewriter {
     if (!isChecked || !needsRewriting(model)) {
       return classFile;
     }
+    ClassModel scoped = addLookupScopes(model);
     try {
-      return rewriteMethods(model, _ -> true);
+      return rewriteMethods(scoped, _ -> true);
     } catch (IllegalArgumentException _) {
-      return rewriteLargeClass(model);
+      return rewriteLargeClass(scoped);
     }
   }
 
@@ -142,76 +126,26 @@ public final class TextCheckRewriter {
   private static byte[] rewriteMethods(ClassModel model, Predicate<MethodModel> filter) {
     return InstructionRewriter.applyTransform(
         model,
-        InstructionRewriter.createTransform(
-            filter.and(method -> !isConvertingLookup(method)),
-            TextCheckRewriter::rewriteInstruction));
+        InstructionRewriter.createTransform(filter, TextCheckRewriter::rewriteInstruction));
   }
 
-  /** A container's own lookup may try a key as it is before it converts it. */
-  private static boolean isConvertingLookup(MethodModel method) {
+  private static ClassModel addLookupScopes(ClassModel model) {
+    try {
+      return model.methods().stream().anyMatch(TextCheckRewriter::isOwnLookup)
+          ? ClassFile.of()
+              .parse(LookupScopeRewriter.rewriteClass(model, TextCheckRewriter::isOwnLookup))
+          : model;
+    } catch (IllegalArgumentException _) {
+      return model; // Such a method is too large.
+    }
+  }
+
+  private static boolean isOwnLookup(MethodModel method) {
     String descriptor = method.methodType().stringValue();
-    return CHECKS_BY_LOOKUP.containsKey(
-            method.methodName() + descriptor.substring(0, descriptor.indexOf(')') + 1))
-        && mayRetryWithConvertedKey(method);
-  }
-
-  /**
-   * A retry needs a conversion, and a loop or two calls that can find a key: a lookup, a match of a
-   * string after that, or any call after the conversion whose result is more than a string's
-   * property.
-   */
-  private static boolean mayRetryWithConvertedKey(MethodModel method) {
-    boolean hasConversion = false;
-    int searchCount = 0;
-    Set<Label> earlierLabels = new HashSet<>();
-    for (CodeElement element : JarClasses.getInstructions(method)) {
-      hasConversion |= convertsIndirectly(element, method.parent().orElseThrow());
-      if (element instanceof InvokeInstruction call) {
-        String name = getQualifiedName(call.method());
-        if (KEY_CONVERSIONS.contains(name)) {
-          hasConversion = true;
-        } else if (CHECKS_BY_LOOKUP.containsKey(getSignature(call.method()))
-            || (searchCount > 0 && STRING_MATCH.matcher(name).matches())
-            || (hasConversion
-                && !call.typeSymbol().returnType().equals(CD_void)
-                && !VALUE_METHOD.matcher(name).matches())) {
-          searchCount++;
-        }
-      } else if (element instanceof LabelTarget target) {
-        earlierLabels.add(target.label());
-      } else if (element instanceof BranchInstruction jump
-          && earlierLabels.contains(jump.target())) {
-        searchCount++;
-      }
-    }
-    return hasConversion && searchCount >= 2;
-  }
-
-  /** Recognizes a concatenation, and a method or lambda of {@code owner} that converts. */
-  private static boolean convertsIndirectly(CodeElement element, ClassModel owner) {
-    if (element instanceof InvokeDynamicInstruction call) {
-      return call.name().stringValue().startsWith("makeConcat")
-          || call.invokedynamic().bootstrap().arguments().stream()
-              .anyMatch(
-                  argument ->
-                      argument instanceof MethodHandleEntry target
-                          && hasConversionCall(target.reference(), owner));
-    }
-    return element instanceof InvokeInstruction call && hasConversionCall(call.method(), owner);
-  }
-
-  private static boolean hasConversionCall(MemberRefEntry callee, ClassModel owner) {
-    return callee.owner().equals(owner.thisClass())
-        && owner.methods().stream()
-            .filter(
-                method ->
-                    method.methodName().equals(callee.name())
-                        && method.methodType().equals(callee.type()))
-            .flatMap(method -> JarClasses.getInstructions(method).stream())
-            .anyMatch(
-                element ->
-                    element instanceof InvokeInstruction call
-                        && KEY_CONVERSIONS.contains(getQualifiedName(call.method())));
+    return !method.flags().has(AccessFlag.BRIDGE)
+        && method.code().isPresent()
+        && CHECKS_BY_LOOKUP.containsKey(
+            method.methodName() + descriptor.substring(0, descriptor.indexOf(')') + 1));
   }
 
   /** Returns false if the checks make {@code method}, or a jump in it, too long. */

@@ -64,6 +64,7 @@ public final class TextChecks {
    * @param method the call, as {@link ContainerAccess#isOverridden} takes it
    */
   public static void checkLookup(@Nullable Object container, @Nullable Object key, String method) {
+    LookupScope.recordLookup(container, key);
     int keyType = key instanceof Text ? 1 : key instanceof String ? 2 : hashComponentTypes(key, 0);
     if (keyType != 0 && container != null) {
       int fingerprint = System.identityHashCode(container) + keyType * 0x9E3779B9;
@@ -73,6 +74,32 @@ public final class TextChecks {
           && inspectLookup(container, key)) {
         AGREEING_FINGERPRINTS[index] = fingerprint;
       }
+    }
+  }
+
+  // The calls of LookupScopeRewriter.
+
+  public static void enterLookup(@Nullable Object receiver, boolean convertsKey) {
+    LookupScope.enterScope(receiver, convertsKey);
+  }
+
+  public static void exitLookup(@Nullable Object result, boolean isTest) {
+    throwIfPresent(LookupScope.exitScope(result, isTest));
+  }
+
+  public static void abortLookup() {
+    throwIfPresent(LookupScope.abortScope());
+  }
+
+  private static void reportMiss(
+      @Nullable Object container, @Nullable Object key, Object convertedKey) {
+    var miss = new LookupScope.Miss(container, key, convertedKey);
+    throwIfPresent(LookupScope.tryDeferMiss(miss) ? null : miss);
+  }
+
+  private static void throwIfPresent(LookupScope.@Nullable Miss miss) {
+    if (miss != null) {
+      throw new TextComparedWithString(String.valueOf(miss.key()));
     }
   }
 
@@ -96,6 +123,9 @@ public final class TextChecks {
   /** Checks {@code containsAll}, {@code removeAll}, {@code retainAll} and {@code disjoint}. */
   public static void checkBulkLookup(
       @Nullable Object container, @Nullable Object keys, String method) {
+    if (LookupScope.hasOpenMiss() && keys instanceof Collection<?> retried && isStandard(retried)) {
+      retried.forEach(key -> LookupScope.recordLookup(container, key));
+    }
     if (container instanceof Collection<?> elements
         && keys instanceof Collection<?> keyElements
         && convertLike(findFirstElement(keyElements), findFirstElement(elements), 0) != null
@@ -137,7 +167,7 @@ public final class TextChecks {
   private static void inspectComparison(@Nullable Object first, @Nullable Object second) {
     Object converted = convertLike(first, second, 0);
     if (converted != null && converted.equals(second)) {
-      throw new TextComparedWithString(String.valueOf(first));
+      reportMiss(null, first, converted);
     }
   }
 
@@ -158,12 +188,12 @@ public final class TextChecks {
       return firstElement != null;
     }
     if (containsSafely(elements, converted) && !containsSafely(elements, key)) {
-      throw new TextComparedWithString(String.valueOf(key));
+      reportMiss(container, key, converted);
     }
     return false;
   }
 
-  /** Searches linearly, because the container's own lookup may call an overridden method. */
+  /** Searches a list linearly, because its own lookup may call an overridden method. */
   private static boolean inspectSubclassLookup(Object container, @Nullable Object key) {
     Iterator<?> elements = ContainerAccess.iterateWithoutOverrides(container);
     try {
@@ -175,6 +205,13 @@ public final class TextChecks {
       if (converted == null) {
         return element != null;
       }
+      if (ContainerAccess.isHashed(container)) {
+        if (ContainerAccess.containsKey(container, converted)
+            && !ContainerAccess.containsKey(container, key)) {
+          reportMiss(container, key, converted);
+        }
+        return false;
+      }
       boolean hasConverted = converted.equals(element);
       while (elements.hasNext()) {
         element = elements.next();
@@ -184,7 +221,7 @@ public final class TextChecks {
         hasConverted |= converted.equals(element);
       }
       if (hasConverted) {
-        throw new TextComparedWithString(String.valueOf(key));
+        reportMiss(container, key, converted);
       }
     } catch (ConcurrentModificationException _) {
       // Another thread of the job is changing it.
