@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.maven.settings.Mirror;
 import org.apache.maven.settings.Profile;
 import org.apache.maven.settings.Repository;
@@ -19,10 +20,12 @@ import org.eclipse.aether.RepositorySystemSession;
 import org.eclipse.aether.repository.Authentication;
 import org.eclipse.aether.repository.Proxy;
 import org.eclipse.aether.repository.RemoteRepository;
+import org.eclipse.aether.repository.RepositoryPolicy;
 import org.eclipse.aether.util.repository.AuthenticationBuilder;
 import org.eclipse.aether.util.repository.DefaultAuthenticationSelector;
 import org.eclipse.aether.util.repository.DefaultMirrorSelector;
 import org.eclipse.aether.util.repository.DefaultProxySelector;
+import org.jspecify.annotations.Nullable;
 import org.sonatype.plexus.components.cipher.DefaultPlexusCipher;
 import org.sonatype.plexus.components.sec.dispatcher.DefaultSecDispatcher;
 
@@ -55,7 +58,11 @@ final class MavenSettings {
           || (profile.getActivation() != null && profile.getActivation().isActiveByDefault())) {
         for (Repository repository : profile.getRepositories()) {
           repositories.putIfAbsent(
-              repository.getId(), createRepository(repository.getId(), repository.getUrl()));
+              repository.getId(),
+              new RemoteRepository.Builder(createRepository(repository.getId(), repository.getUrl()))
+                  .setReleasePolicy(convertPolicy(repository.getReleases()))
+                  .setSnapshotPolicy(convertPolicy(repository.getSnapshots()))
+                  .build());
         }
       }
     }
@@ -107,6 +114,17 @@ final class MavenSettings {
 
   private static RemoteRepository createRepository(String id, String url) {
     return new RemoteRepository.Builder(id, "default", url).build();
+  }
+
+  private static RepositoryPolicy convertPolicy(
+      org.apache.maven.settings.@Nullable RepositoryPolicy policy) {
+    return policy == null
+        ? new RepositoryPolicy()
+        : new RepositoryPolicy(
+            policy.isEnabled(),
+            Objects.requireNonNullElse(policy.getUpdatePolicy(), RepositoryPolicy.UPDATE_POLICY_DAILY),
+            Objects.requireNonNullElse(
+                policy.getChecksumPolicy(), RepositoryPolicy.CHECKSUM_POLICY_WARN));
   }
 
   private static Authentication createLogin(String userName, String password) {

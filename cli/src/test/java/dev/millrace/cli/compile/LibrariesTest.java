@@ -267,6 +267,37 @@ class LibrariesTest {
         .hasMessageContainingAll("cannot resolve //DEPS", "test:top:pom:2");
   }
 
+  @Test
+  void followsTheUpdatePolicyOfARepository() throws Exception {
+    writeFile(
+        "m2/settings.xml",
+        """
+        <settings><profiles><profile><id>own</id><activation><activeByDefault>true</activeByDefault></activation>
+        <repositories><repository><id>central</id><url>%s</url><snapshots><updatePolicy>always</updatePolicy></snapshots>
+        </repository></repositories></profile></profiles></settings>
+        """
+            .formatted(directory.resolve("remote").toUri()));
+    String prefix = "remote/test/rates/1-SNAPSHOT/";
+    String coordinates =
+        "<groupId>test</groupId><artifactId>rates</artifactId><version>1-SNAPSHOT</version>";
+    for (int buildNumber = 1; buildNumber <= 2; buildNumber++) {
+      String name = prefix + "rates-1-20270107.00000%d-%<d".formatted(buildNumber);
+      writeFile(name + ".jar", "build " + buildNumber);
+      writeFile(
+          name + ".pom", "<project><modelVersion>4.0.0</modelVersion>" + coordinates + "</project>");
+      writeFile(
+          prefix + "maven-metadata.xml",
+          """
+          <metadata>%s<versioning><snapshot><timestamp>20270107.00000%d</timestamp><buildNumber>%<d</buildNumber>
+          </snapshot><lastUpdated>2027010700000%<d</lastUpdated></versioning></metadata>
+          """
+              .formatted(coordinates, buildNumber));
+      List<Path> jars =
+          DependencyResolver.resolveJars(List.of("test:rates:1-SNAPSHOT"), directory.resolve("m2"));
+      assertThat(jars.getFirst()).hasContent("build " + buildNumber);
+    }
+  }
+
   private void publishArtifact(String name, String dependencies) throws IOException {
     String prefix = "mirror/test/%s/1/%s-1".formatted(name, name);
     writeFile(prefix + ".jar", "");

@@ -87,6 +87,25 @@ class JavaSemanticsTest extends LocalRunFixture {
         .contains("Totals$Key.compareTo treats key");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"record Key", "interface Grouped"})
+  void groupByOutsideTheJobsClassIsRefused(String declaration) throws IOException {
+    writeInput("a", "x\n");
+    String source =
+        """
+        import dev.millrace.api.*;
+        record Key(String id, long time) {}
+        interface Grouped {}
+        public class Clicks implements SumJob<Key, Long>, Grouped {
+          public void map(Line line, Emitter<Key, Long> output) { output.emit(new Key("a", 1), 1L); }
+        }
+        """
+            .replace(declaration, "@GroupBy(\"id\") " + declaration);
+    Outcome outcome = runJob(writeFile("Clicks.java", source));
+    assertThat(outcome.stderr()).contains("@GroupBy has no effect on", "move it to Clicks");
+    assertThat(output).doesNotExist();
+  }
+
   private Path writeCaseInsensitiveJob() throws IOException {
     return writeFile(
         "Totals.java",

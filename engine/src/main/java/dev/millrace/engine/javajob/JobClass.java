@@ -193,9 +193,24 @@ public record JobClass(
     }
   }
 
+  /** Java inherits an annotation only from a superclass, but allows it on any type. */
+  private static void checkUnannotated(Class<?> type, Class<?> jobType) {
+    if (type.isAnnotationPresent(GroupBy.class)) {
+      throw new IllegalArgumentException(
+          "@GroupBy has no effect on %s; move it to %s".formatted(type.getName(), jobType.getName()));
+    }
+    for (Class<?> owner = type; owner != null; owner = owner.getSuperclass()) {
+      for (Class<?> supertype : owner.getInterfaces()) {
+        checkUnannotated(supertype, jobType);
+      }
+    }
+  }
+
   private static int countGroupColumns(Class<?> type, DataType keyType) {
     GroupBy groupBy = type.getAnnotation(GroupBy.class);
     if (groupBy == null) {
+      checkUnannotated(keyType.javaClass(), type);
+      checkUnannotated(type, type);
       return keyType.getColumns().size();
     }
     String[] names = groupBy.value();

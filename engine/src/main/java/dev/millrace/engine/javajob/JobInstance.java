@@ -19,9 +19,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** One instance of the user's class, its life cycle, and the context that it sees. */
 final class JobInstance implements JobContext {
+  /** Bounds the memory of a setUp that loads a side file in a loop. */
+  private static final int MAX_SIDE_FILE_COPY_COUNT = 4;
+
   final JobCode code;
   final TaskContext context;
   final TaskGuard guard;
@@ -30,6 +34,11 @@ final class JobInstance implements JobContext {
   private final Phase phase;
   private final JobParameters parameters;
   private final SideFiles sideFiles;
+
+  /** The calls of loadSideFile in setUp, by the file's name and the parser's class. */
+  private final Map<Map.Entry<String, Class<?>>, Integer> loadCounts = new ConcurrentHashMap<>();
+
+  private boolean isSetUp;
 
   @SuppressWarnings("unchecked") // The codecs check the classes of keys and values.
   JobInstance(
@@ -110,6 +119,7 @@ final class JobInstance implements JobContext {
     } catch (Throwable thrown) {
       throw guard.toFailure("setUp failed", thrown);
     }
+    isSetUp = true;
     try {
       guard.throwIfFailed();
       loop.run();
@@ -167,8 +177,11 @@ final class JobInstance implements JobContext {
           TaskFailure.Kind.INVALID_JOB,
           "The job needs the side file " + name + "; pass it with --file");
     }
+    // The job may modify one of two results, as for net and list prices.
+    int callIndex =
+        isSetUp ? 0 : loadCounts.merge(Map.entry(name, parser.getClass()), 1, Integer::sum) - 1;
     try {
-      return sideFiles.loadFile(name, parser);
+      return sideFiles.loadFile(name, parser, Math.min(callIndex, MAX_SIDE_FILE_COPY_COUNT - 1));
     } catch (Exception exception) {
       TaskFailure failure = guard.toFailure("Cannot parse side file " + name, exception);
       guard.recordFailure(failure);

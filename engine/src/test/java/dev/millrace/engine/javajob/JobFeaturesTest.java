@@ -253,6 +253,27 @@ class JobFeaturesTest {
         .isEqualTo(Map.of("MAP 0", 5L, "MAP 1", 7L, "REDUCE 0", 5L, "REDUCE 1", 7L));
   }
 
+  static class RepeatedLoad extends Concatenation {
+    private static long[] loadPrices(JobContext context) {
+      return context.loadSideFile("prices", _ -> new long[] {100});
+    }
+
+    @Override
+    public void setUp(JobContext context) {
+      long[] listPrices = loadPrices(context);
+      long[] netPrices = loadPrices(context);
+      netPrices[0] -= 20;
+      context.getCounter(context.getPhase() + " discount").add(listPrices[0] - netPrices[0]);
+    }
+  }
+
+  @Test
+  void twoLoadsOfASideFileInSetUpAreIndependent() {
+    JobResult result =
+        new JobTester(RepeatedLoad.class).addSideFile("prices", "").addLines("a b").runJob();
+    assertThat(result.counters()).isEqualTo(Map.of("MAP discount", 20L, "REDUCE discount", 20L));
+  }
+
   static class AllWrites extends Concatenation {
     private record Pair<A>(A first, double second) {}
 
