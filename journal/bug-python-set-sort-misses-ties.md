@@ -18,4 +18,5 @@ A cyclic set is ordered by the same ranks, and written as the native pickler wri
 A cyclic `frozenset` or subclass is not sorted. `objectsThatDifferOnlyByWhatTheyShareHaveOnePickle` is expected to fail.
 
 **Later finds**, by models checking the fix. python-set-subclass-is-slow: a subclass that held only text took 14 s instead of 2.5 s, in the pickler
-written in Python. It keeps its native pickle again. No test times it.
+written in Python. It keeps its native pickle again. python-set-beside-decimal-is-slow: a set of text beside a `Decimal` took that pickler too. A search with
+the native pickler now shows first whether any set holds more than text, integers and dates. No test times them.

@@ -59,7 +59,8 @@ final class MavenSettings {
         for (Repository repository : profile.getRepositories()) {
           repositories.putIfAbsent(
               repository.getId(),
-              new RemoteRepository.Builder(createRepository(repository.getId(), repository.getUrl()))
+              new RemoteRepository.Builder(
+                      createRepository(repository.getId(), repository.getUrl()))
                   .setReleasePolicy(convertPolicy(repository.getReleases()))
                   .setSnapshotPolicy(convertPolicy(repository.getSnapshots()))
                   .build());
@@ -122,7 +123,8 @@ final class MavenSettings {
         ? new RepositoryPolicy()
         : new RepositoryPolicy(
             policy.isEnabled(),
-            Objects.requireNonNullElse(policy.getUpdatePolicy(), RepositoryPolicy.UPDATE_POLICY_DAILY),
+            Objects.requireNonNullElse(
+                policy.getUpdatePolicy(), RepositoryPolicy.UPDATE_POLICY_DAILY),
             Objects.requireNonNullElse(
                 policy.getChecksumPolicy(), RepositoryPolicy.CHECKSUM_POLICY_WARN));
   }

@@ -284,7 +284,8 @@ class LibrariesTest {
       String name = prefix + "rates-1-20270107.00000%d-%<d".formatted(buildNumber);
       writeFile(name + ".jar", "build " + buildNumber);
       writeFile(
-          name + ".pom", "<project><modelVersion>4.0.0</modelVersion>" + coordinates + "</project>");
+          name + ".pom",
+          "<project><modelVersion>4.0.0</modelVersion>" + coordinates + "</project>");
       writeFile(
           prefix + "maven-metadata.xml",
           """

@@ -35,7 +35,8 @@ import java.util.function.Predicate;
 /** Opens a {@link LookupScope} for the duration of each call of a class's own lookup methods. */
 final class LookupScopeRewriter {
   private static final ClassDesc CHECKS = ClassDesc.of(TextChecks.class.getName());
-  private static final MethodTypeDesc SCOPE_TYPE = MethodTypeDesc.of(CD_void, CD_Object, CD_boolean);
+  private static final MethodTypeDesc SCOPE_TYPE =
+      MethodTypeDesc.of(CD_void, CD_Object, CD_boolean);
   private static final Set<String> KEY_CONVERSIONS =
       Set.of(
           "java/lang/Object.toString",
@@ -80,7 +81,8 @@ final class LookupScopeRewriter {
     builder.invokestatic(CHECKS, "abortLookup", MethodTypeDesc.of(CD_void)).athrow();
     builder.exceptionCatchAll(start, handler, handler);
     List<StackMapFrameInfo> frames = new ArrayList<>();
-    code.findAttribute(Attributes.stackMapTable()).ifPresent(table -> frames.addAll(table.entries()));
+    code.findAttribute(Attributes.stackMapTable())
+        .ifPresent(table -> frames.addAll(table.entries()));
     frames.add(
         StackMapFrameInfo.of(
             handler, List.of(), List.of(ObjectVerificationTypeInfo.of(CD_Throwable))));
@@ -149,7 +151,8 @@ final class LookupScopeRewriter {
                         && method.methodType().equals(callee.type()))
             .flatMap(method -> JarClasses.getInstructions(method).stream())
             .anyMatch(
-                element -> element instanceof InvokeInstruction call && isConversion(call.method()));
+                element ->
+                    element instanceof InvokeInstruction call && isConversion(call.method()));
   }
 
   private static boolean isConversion(MemberRefEntry callee) {

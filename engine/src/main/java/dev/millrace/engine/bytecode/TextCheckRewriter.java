@@ -125,8 +125,7 @@ public final class TextCheckRewriter {
 
   private static byte[] rewriteMethods(ClassModel model, Predicate<MethodModel> filter) {
     return InstructionRewriter.applyTransform(
-        model,
-        InstructionRewriter.createTransform(filter, TextCheckRewriter::rewriteInstruction));
+        model, InstructionRewriter.createTransform(filter, TextCheckRewriter::rewriteInstruction));
   }
 
   private static ClassModel addLookupScopes(ClassModel model) {

@@ -197,7 +197,8 @@ public record JobClass(
   private static void checkUnannotated(Class<?> type, Class<?> jobType) {
     if (type.isAnnotationPresent(GroupBy.class)) {
       throw new IllegalArgumentException(
-          "@GroupBy has no effect on %s; move it to %s".formatted(type.getName(), jobType.getName()));
+          "@GroupBy has no effect on %s; move it to %s"
+              .formatted(type.getName(), jobType.getName()));
     }
     for (Class<?> owner = type; owner != null; owner = owner.getSuperclass()) {
       for (Class<?> supertype : owner.getInterfaces()) {

@@ -45,8 +45,10 @@ final class SideFiles {
 
   /** Returns the same object for the same {@code copyIndex}, if the parser has no state. */
   @SuppressWarnings("unchecked") // The value came from a parser of the same class.
-  synchronized <T> T loadFile(String name, SideFile.Parser<T> parser, int copyIndex) throws Exception {
-    var key = new CacheKey(name, parser.getClass(), parser.equals(LOOKUP_TABLE_PARSER) ? 0 : copyIndex);
+  synchronized <T> T loadFile(String name, SideFile.Parser<T> parser, int copyIndex)
+      throws Exception {
+    var key =
+        new CacheKey(name, parser.getClass(), parser.equals(LOOKUP_TABLE_PARSER) ? 0 : copyIndex);
     ParsedFile parsed = parsedFiles.get(key);
     if (parsed != null) {
       return (T) parsed.value();

@@ -21,6 +21,7 @@ _SET_OPCODES = re.compile(b"[%c%c]%b" % (_EMPTY_SET, _FROZENSET, pickle.MEMOIZE)
 _IDENTITY_HASHED_OPCODES = re.compile(
     b"%b|%b[\x7f\xff]\xf8" % (pickle.STACK_GLOBAL, pickle.BINFLOAT)
 )
+_VALUE_HASHED_TYPES = {str, int, bytes, bool, datetime.date}
 SENTINELS = Sentinels(PICKLE_PROTOCOL)
 
 
@@ -28,10 +29,13 @@ def pickle_value(value):
     """Like pickle.dumps, but names sentinels, and sorts sets that may be in the order of addresses."""
     data = pickle.dumps(value, PICKLE_PROTOCOL)
     if (
-        (_EMPTY_SET in data or _FROZENSET in data)
-        and _SET_OPCODES.search(data)
-        and _IDENTITY_HASHED_OPCODES.search(data)
-    ) or (_STACK_GLOBAL in data and _names_set_subclass(data, set, frozenset) and _needs_sorting(value)):
+        (
+            (_EMPTY_SET in data or _FROZENSET in data)
+            and _SET_OPCODES.search(data)
+            and _IDENTITY_HASHED_OPCODES.search(data)
+        )
+        or (_STACK_GLOBAL in data and _names_set_subclass(data, set, frozenset))
+    ) and _needs_sorting(value):
         try:
             return _pickle_with(_SetSortingPickler, value)
         except RecursionError:  # The elements of a cyclic set have no complete pickle.
@@ -55,18 +59,25 @@ def _names_set_subclass(data, *bases):
 
 
 def _needs_sorting(value):
-    finder = _SetSubclassFinder(io.BytesIO(), PICKLE_PROTOCOL)
+    finder = _UnorderedSetFinder(io.BytesIO(), PICKLE_PROTOCOL)
     finder.dump(value)
     return finder.has_objects
 
 
-class _SetSubclassFinder(pickle.Pickler):
-    has_objects = False  # Whether an instance has elements that may be hashed by their addresses.
+class _UnorderedSetFinder(pickle.Pickler):
+    has_objects = False  # Whether a set has elements that may be hashed by their addresses.
 
-    def reducer_override(self, item):
-        if _is_pickled_as_set(item) and not {str, int, bytes}.issuperset(map(type, item)):
-            self.has_objects = True
-        return NotImplemented
+    def persistent_id(self, item):
+        """Returns an ID for an object that need not be searched."""
+        item_type = type(item)
+        if item_type in _VALUE_HASHED_TYPES:
+            return 0
+        if isinstance(item, (set, frozenset)):
+            if not _VALUE_HASHED_TYPES.issuperset(map(type, item)):
+                self.has_objects = True
+            elif item_type is set or item_type is frozenset:
+                return 0
+        return None
 
 
 def pickle_key(key):
