@@ -12,11 +12,13 @@ import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.VerifyMode;
 import java.util.List;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -191,18 +193,72 @@ class RetryTest {
   @ParameterizedTest
   @EnumSource(names = {"USER_CODE", "RESOURCE_ERROR", "STORAGE_REFUSED"})
   void aTaskThatFailsOnTheOnlyIdleWorkerWaitsForABusyOne(FailureCause cause) {
-    ModelJob backlog = new ModelJob("backlog", 3, 0);
-    backlog.mapCpuMillis = 100_000;
-    backlog.request.setPriority(8).setVerify(VerifyMode.VERIFY_OFF);
-    cluster.submitJob(backlog);
-    cluster.runFor(100);
-    List<String> busyIds =
-        cluster.getTimeline(backlog).stream().map(AttemptView::workerId).toList();
+    List<String> busyIds = occupyThreeWorkers(8, 100_000);
     job.mapCpuMillis = 10;
     if (cause == FailureCause.USER_CODE) {
       cluster.workers.forEach(worker -> worker.diskCapacityBytes = 2 << 20);
     }
     failAttempts(cause, (workerId, id) -> id.getTaskIndex() == 3 && !busyIds.contains(workerId));
+    cluster.awaitCommit(job);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, MAP", "8, MAP", "5, REDUCE", "8, REDUCE"})
+  void theLastAttemptRunsOnAWorkerThatAnotherJobHolds(int otherPriority, TaskKind kind) {
+    job.request.setPriority(5);
+    List<String> busyIds = occupyThreeWorkers(otherPriority, 3_600_000);
+    failAttempts(
+        FailureCause.USER_CODE,
+        (workerId, id) ->
+            id.getKind() == kind && id.getTaskIndex() == 1 && !busyIds.contains(workerId));
+
+    assertThat(cluster.awaitCommit(job).summary().elapsedMillis()).isLessThan(300_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLastAttemptAvoidsTheBrokenWorkerAfterAFailover(boolean brokenWorkerRegistersFirst) {
+    ModelCluster pair = ModelCluster.withWorkers(2);
+    ModelJob longJob = new ModelJob("long", 2, 0);
+    longJob.mapCpuMillis = 1;
+    longJob.reportsProgress = false;
+    longJob.outcomeEditor =
+        (workerId, ended) -> {
+          if (workerId.equals("worker-0")) {
+            ended.getFailureBuilder().setCause(FailureCause.USER_CODE);
+          }
+        };
+    ModelWorker healthy = pair.getWorker("worker-1");
+    healthy.cpuSlowdown = 60_000;
+    pair.submitJob(longJob);
+    pair.runUntil(() -> pair.getStatus(longJob).attempts().failed() == 3);
+    pair.runFor(100);
+
+    pair.compactLog();
+    healthy.paused = brokenWorkerRegistersFirst;
+    pair.restartCoordinator();
+    pair.runFor(30_000);
+    healthy.paused = false;
+
+    pair.awaitCommit(longJob);
+  }
+
+  @Test
+  void theRerunOfALostMapDoesNotSpendTheLastAttemptOnTheBrokenWorker() {
+    List<String> busyIds = occupyThreeWorkers(8, 3_600_000);
+    job.segmentBytes = 1 << 24;
+    failAttempts(
+        FailureCause.USER_CODE,
+        (workerId, id) -> id.getTaskIndex() == 3 && !busyIds.contains(workerId));
+    cluster.runUntil(() -> cluster.getStatus(job).summary().maps().finished() == job.mapCount);
+    AttemptView winner =
+        cluster.getTimeline(job).stream()
+            .filter(attempt -> attempt.taskIndex() == 3)
+            .toList()
+            .getLast();
+
+    cluster.getWorker(winner.workerId()).corruptOutput();
+
     cluster.awaitCommit(job);
   }
 
@@ -222,6 +278,16 @@ class RetryTest {
     cluster.runFor(5_000);
     cluster.sendRequest(new Request.DrainWorker(ModelCluster.ADMINISTRATOR, "worker-0", true));
     assertThat(cluster.awaitEnd(job).summary().failure()).startsWith("No worker can run");
+  }
+
+  /** Returns the IDs of the workers that another job holds. */
+  private List<String> occupyThreeWorkers(int priority, long durationMillis) {
+    ModelJob backlog = new ModelJob("backlog", 3, 0);
+    backlog.mapCpuMillis = (double) durationMillis;
+    backlog.request.setPriority(priority).setVerify(VerifyMode.VERIFY_OFF);
+    cluster.submitJob(backlog);
+    cluster.runFor(100);
+    return cluster.getTimeline(backlog).stream().map(AttemptView::workerId).toList();
   }
 
   private void failAttempts(FailureCause cause, BiPredicate<String, AttemptId> selector) {

@@ -206,7 +206,13 @@ public final class Task {
     if (needsSkipConfirmation()) {
       return getJob().getSkipConfirmations().acceptsWorker(this, worker, cluster);
     }
-    return triedWorkers == null || triedWorkers.acceptsWorker(worker, cluster);
+    if (triedWorkers == null) {
+      return true;
+    }
+    // Elsewhere, fetches for a colocated task would keep failing.
+    boolean isColocation = isColocated && worker.equals(getJob().getColocation().getWorker());
+    return (isColocation && !triedWorkers.suspectsMachine())
+        || triedWorkers.acceptsWorker(worker, cluster);
   }
 
   @Override

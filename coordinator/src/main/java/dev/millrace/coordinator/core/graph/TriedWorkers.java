@@ -19,9 +19,6 @@ public final class TriedWorkers {
   /** After this many lost attempts, a worker may be in a crash loop under changing IDs. */
   private static final int MAX_LOSS_COUNT = 8;
 
-  /** A worker with less may have failed for a lack of space. */
-  private static final long MIN_FREE_DISK_BYTES = 1L << 30;
-
   /** In ascending order. */
   private enum Evidence {
     NONE,
@@ -35,17 +32,29 @@ public final class TriedWorkers {
   private final Map<String, Integer> failureCounts = new HashMap<>();
   private int lossCount;
   private boolean suspectsMachine;
+  private boolean isLastAttempt;
   private boolean hasStoppedWaiting;
 
   TriedWorkers(Job job) {
     this.job = job;
   }
 
-  /** {@code isMachineError} is whether the failure itself points to the worker's machine. */
-  public void addFailedWorker(Worker worker, boolean isMachineError) {
+  /** Requires a failure that points to the worker's machine. */
+  public void addFailedWorker(Worker worker) {
     failedWorkerIds.add(worker.getId());
     hostNames.add(worker.getHost().getName());
-    suspectsMachine |= isMachineError;
+    suspectsMachine = true;
+  }
+
+  /** Adds the workers on which the task has spent all attempts but one. */
+  public void restrictLastAttempt(Map<String, String> hostsByWorkerId) {
+    failedWorkerIds.addAll(hostsByWorkerId.keySet());
+    hostNames.addAll(hostsByWorkerId.values());
+    isLastAttempt = true;
+  }
+
+  boolean suspectsMachine() {
+    return suspectsMachine;
   }
 
   /** Counts a failure that may well be temporary. */
@@ -63,10 +72,7 @@ public final class TriedWorkers {
         || (evidence == Evidence.SAME_HOST && cluster.getHostCount() == 1);
   }
 
-  /**
-   * Lets the task preempt jobs of its rank. A confirmation of skipped records may also take an
-   * extra slot, and any other attempt accepts each worker that shows no sign of a fault.
-   */
+  /** Lets the task preempt jobs of its rank, or else take an extra slot. */
   public void stopWaiting() {
     hasStoppedWaiting = true;
   }
@@ -76,18 +82,13 @@ public final class TriedWorkers {
   }
 
   public boolean acceptsWorker(Worker worker, Cluster cluster) {
-    if (isUntried(worker, cluster)
-        || lossCount >= MAX_LOSS_COUNT
-        || (hasStoppedWaiting
-            && !suspectsMachine
-            && worker.getFault() == null
-            && worker.getFreeDiskBytes() >= MIN_FREE_DISK_BYTES)) {
+    if (isUntried(worker, cluster) || lossCount >= MAX_LOSS_COUNT) {
       return true;
     }
     Evidence evidence = getEvidence(worker);
     // A worker that restarts is worth the wait if the job has shown that it can run somewhere.
     boolean awaitsAbsentWorkers = suspectsMachine && job.hasResult();
-    if (awaitsAbsentWorkers && evidence == Evidence.FAILED && cluster.expectsUnknownWorker()) {
+    if ((awaitsAbsentWorkers || isLastAttempt) && evidence == Evidence.FAILED && cluster.expectsUnknownWorker()) {
       return false;
     }
     Stream<Worker> candidates =

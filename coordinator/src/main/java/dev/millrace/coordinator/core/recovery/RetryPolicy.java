@@ -76,7 +76,6 @@ public final class RetryPolicy {
           FailureCause.STORAGE_REFUSED);
 
   private static final class TaskFailures {
-    private final List<Worker> spendingWorkers = new ArrayList<>();
     private final List<Worker> refusedWorkers = new ArrayList<>();
     private int ambiguousCount;
     private int memoryCount;
@@ -116,9 +115,15 @@ public final class RetryPolicy {
     job.getAttachment(failuresKey).oversizedWait.setRunning(cluster.getWorkerCount() == 0);
   }
 
+  public void addRecoveredJob(Job job) {
+    job.getMaps().getTasks().forEach(RetryPolicy::restrictLastAttempt);
+    job.getReduces().getTasks().forEach(RetryPolicy::restrictLastAttempt);
+  }
+
   /** A success shows that storage's earlier refusals of the task were faults of their workers. */
   void onResultAccepted(Attempt attempt) {
     attempt.getTask().clearTriedWorkers();
+    restrictLastAttempt(attempt.getTask()); // It may run again, if its result is lost or verified.
     TaskFailures failures =
         attempt.getJob().getAttachment(failuresKey).failuresByTask.get(attempt.getTask());
     if (failures != null) {
@@ -160,10 +165,7 @@ public final class RetryPolicy {
           spendAttempt(attempt, message);
       case EXECUTOR_KILLED, ARTIFACT_MODIFIED -> countAmbiguousFailure(attempt, message);
       case RESOURCE_ERROR -> {
-        attempt
-            .getTask()
-            .getTriedWorkers()
-            .addFailedWorker(attempt.getWorker(), /* isMachineError= */ true);
+        attempt.getTask().getTriedWorkers().addFailedWorker(attempt.getWorker());
         countAmbiguousFailure(attempt, message);
       }
       case STORAGE_REFUSED -> onStorageRefusal(attempt, message);
@@ -280,16 +282,24 @@ public final class RetryPolicy {
       return;
     }
     task.avoidWorker(attempt.getWorker());
-    List<Worker> spendingWorkers = getTaskFailures(attempt).spendingWorkers;
-    spendingWorkers.add(attempt.getWorker());
-    if (spentCount + 1 == attempt.getJob().getLedger().getRequest().getMaxAttempts()) {
-      spendingWorkers.forEach(
-          worker -> task.getTriedWorkers().addFailedWorker(worker, /* isMachineError= */ false));
-    }
+    Worker worker = attempt.getWorker();
     outbox.appendRecord(
         LogRecord.newBuilder()
             .setAttemptSpent(
-                previous.toBuilder().setAttempt(attempt.getId()).setSpentCount(spentCount)));
+                previous.toBuilder()
+                    .setAttempt(attempt.getId())
+                    .setSpentCount(spentCount)
+                    .putHostsByWorkerId(worker.getId(), worker.getHost().getName())));
+    restrictLastAttempt(task);
+  }
+
+  /** Keeps a task whose next failure would fail its job from the workers on which it has failed. */
+  private static void restrictLastAttempt(Task task) {
+    AttemptSpent spent = task.getStage().getWinners().getSpentAttempts(task.getIndex());
+    if (spent.getHostsByWorkerIdCount() > 0
+        && spent.getSpentCount() + 1 == task.getJob().getLedger().getRequest().getMaxAttempts()) {
+      task.getTriedWorkers().restrictLastAttempt(spent.getHostsByWorkerIdMap());
+    }
   }
 
   /** Records for the job's report that a map's rerun had a different digest. */
@@ -317,7 +327,7 @@ public final class RetryPolicy {
     Set<String> refusedWorkerIds = attempt.getJob().getAttachment(failuresKey).refusedWorkerIds;
     refusedWorkers.add(worker);
     refusedWorkerIds.add(worker.getId());
-    attempt.getTask().getTriedWorkers().addFailedWorker(worker, /* isMachineError= */ true);
+    attempt.getTask().getTriedWorkers().addFailedWorker(worker);
     boolean hasTriedAllWorkers = attempt.getTask().getTriedWorkers().acceptsWorker(worker, cluster);
     if (hasTriedAllWorkers
         || (refusedWorkers.size() >= MIN_REFUSING_WORKERS

@@ -125,6 +125,7 @@ public final class Scheduler {
     scans.addJob(job);
     if (recovered) {
       grace.addJob(job);
+      retries.addRecoveredJob(job);
     } else {
       retries.addSubmittedJob(job);
     }

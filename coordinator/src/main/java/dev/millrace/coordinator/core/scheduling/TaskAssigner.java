@@ -153,12 +153,12 @@ final class TaskAssigner {
   }
 
   /**
-   * A confirmation of skipped records must not use the slot that its job could have, and must not
+   * A task that requires another worker must not use the slot that its job could have, and must not
    * preempt a higher priority. After its wait it therefore runs beside another worker's tasks.
    */
   private boolean tryTakeExtraSlot(JobQueue.Entry entry, Stage stage) {
     Task next = requireNonNull(stage.getPending().getAll().findFirst());
-    if (!next.needsSkipConfirmation()
+    if (!next.requiresOtherWorker()
         || !next.getTriedWorkers().hasStoppedWaiting()
         || (cluster.getIdleWorkers().isEmpty() && !queue.hasAttemptsBelow(entry.demandRank()))) {
       return false;
