@@ -97,6 +97,11 @@ class VerificationTest {
         .isLessThanOrEqualTo(unverifiedMillis * 102 / 100);
     assertThat(status.attempts().verifications()).isLessThanOrEqualTo(2L + mapCount / 100);
     assertThat(status.attempts().backups()).isZero();
+    // The unverified job has neither kind of attempt.
+    assertThat(cluster.workers.stream().flatMap(worker -> worker.receivedStarts.stream()))
+        .filteredOn(start -> start.getVerifiesPrefix() || start.getAttempt().getNumber() > 0)
+        .extracting(start -> start.getAttempt().getKind())
+        .contains(TaskKind.MAP, TaskKind.REDUCE);
   }
 
   @Test

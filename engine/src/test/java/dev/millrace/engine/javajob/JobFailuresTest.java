@@ -182,9 +182,11 @@ class JobFailuresTest {
         "the opening quote is in the previous split,1\nignored\""
       })
   void csvMethodFailsTheJobIfTheFirstRowsAreNotCsv(String content) {
-    JobTester tester = new JobTester(TolerantCsv.class).addInputFile("a.log", content);
-    assertThatThrownBy(tester.setMaxBadRecords(9)::runJob)
-        .hasMessageContainingAll("--input-format csv", "line breaks inside quoted fields");
+    for (JobTester tester :
+        List.of(new JobTester(TolerantCsv.class), new JobTester(IndirectCsv.class))) {
+      assertThatThrownBy(tester.addInputFile("a.log", content).setMaxBadRecords(9)::runJob)
+          .hasMessageContainingAll("--input-format csv", "line breaks inside quoted fields");
+    }
   }
 
   @Test
