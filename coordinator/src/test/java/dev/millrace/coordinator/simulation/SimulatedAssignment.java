@@ -35,6 +35,8 @@ final class SimulatedAssignment {
   /** The attempts that have not ended. The first is the current one. */
   final List<AttemptId> members;
 
+  final boolean usesExtraSlot;
+
   private final Simulation simulation;
   private final EventLoop loop;
   private final SimulatedWorker worker;
@@ -50,7 +52,8 @@ final class SimulatedAssignment {
   /** Invalidates the scheduled step when it is incremented. */
   private int stepVersion;
 
-  SimulatedAssignment(Simulation simulation, SimulatedWorker worker, List<AttemptId> members) {
+  SimulatedAssignment(Simulation simulation, SimulatedWorker worker, List<AttemptId> members, boolean usesExtraSlot) {
+    this.usesExtraSlot = usesExtraSlot;
     this.simulation = simulation;
     this.worker = worker;
     this.members = new ArrayList<>(members);

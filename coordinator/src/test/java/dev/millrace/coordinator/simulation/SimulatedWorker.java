@@ -194,7 +194,7 @@ final class SimulatedWorker {
     startedAttemptCount++;
     List<AttemptId> ids =
         PartitionGroups.listMembers(start).stream().map(GroupMember::getAttempt).toList();
-    SimulatedAssignment assignment = new SimulatedAssignment(simulation, this, ids);
+    SimulatedAssignment assignment = new SimulatedAssignment(simulation, this, ids, start.getUsesExtraSlot());
     for (int index = 0; index < ids.size(); index++) {
       // A real worker derives each member's partition from its position in the fetched range.
       Invariant.P1_OUTPUT_EQUALS_SEQUENTIAL_RUN.check(
@@ -261,8 +261,15 @@ final class SimulatedWorker {
   }
 
   private void startQueuedAttempts() {
+    listAssignments().stream()
+        .filter(assignment -> assignment.usesExtraSlot)
+        .findFirst()
+        .ifPresent(SimulatedAssignment::startIfQueued);
     int busyCount = 0;
     for (SimulatedAssignment assignment : listAssignments()) {
+      if (assignment.usesExtraSlot) {
+        continue;
+      }
       if (busyCount > 0 && busyCount + assignment.countSlots() > slotCount) {
         return;
       }
