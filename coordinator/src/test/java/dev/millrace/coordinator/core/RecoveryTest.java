@@ -279,6 +279,18 @@ class RecoveryTest {
   }
 
   @Test
+  void aJobLacksAWorkerWhileAllOfThemHaveFaults() {
+    job.outcomeEditor = (_, ended) -> ended.getFailureBuilder().setCause(FailureCause.WORKER_FAULT);
+    cluster.submitJob(job);
+    cluster.runFor(60_000);
+    assertThat(cluster.hasJobWithoutWorker()).isTrue();
+
+    job.outcomeEditor = (_, _) -> {};
+    cluster.runUntil(() -> cluster.getStatus(job).summary().maps().finished() > 0);
+    assertThat(cluster.hasJobWithoutWorker()).isFalse();
+  }
+
+  @Test
   void aPausedCoordinatorDeclaresNoWorkerLost() {
     cluster.submitJob(job);
     cluster.coordinatorPaused = true;

@@ -52,7 +52,11 @@ final class SimulatedAssignment {
   /** Invalidates the scheduled step when it is incremented. */
   private int stepVersion;
 
-  SimulatedAssignment(Simulation simulation, SimulatedWorker worker, List<AttemptId> members, boolean usesExtraSlot) {
+  SimulatedAssignment(
+      Simulation simulation,
+      SimulatedWorker worker,
+      List<AttemptId> members,
+      boolean usesExtraSlot) {
     this.usesExtraSlot = usesExtraSlot;
     this.simulation = simulation;
     this.worker = worker;

@@ -194,7 +194,8 @@ final class SimulatedWorker {
     startedAttemptCount++;
     List<AttemptId> ids =
         PartitionGroups.listMembers(start).stream().map(GroupMember::getAttempt).toList();
-    SimulatedAssignment assignment = new SimulatedAssignment(simulation, this, ids, start.getUsesExtraSlot());
+    SimulatedAssignment assignment =
+        new SimulatedAssignment(simulation, this, ids, start.getUsesExtraSlot());
     for (int index = 0; index < ids.size(); index++) {
       // A real worker derives each member's partition from its position in the fetched range.
       Invariant.P1_OUTPUT_EQUALS_SEQUENTIAL_RUN.check(

@@ -88,7 +88,9 @@ public final class TriedWorkers {
     Evidence evidence = getEvidence(worker);
     // A worker that restarts is worth the wait if the job has shown that it can run somewhere.
     boolean awaitsAbsentWorkers = suspectsMachine && job.hasResult();
-    if ((awaitsAbsentWorkers || isLastAttempt) && evidence == Evidence.FAILED && cluster.expectsUnknownWorker()) {
+    if ((awaitsAbsentWorkers || isLastAttempt)
+        && evidence == Evidence.FAILED
+        && cluster.expectsUnknownWorker()) {
       return false;
     }
     Stream<Worker> candidates =

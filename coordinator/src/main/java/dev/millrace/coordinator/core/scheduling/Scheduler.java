@@ -8,6 +8,7 @@ import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.JobListener;
+import dev.millrace.coordinator.core.graph.JobWorker;
 import dev.millrace.coordinator.core.graph.ProgressTracker;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.graph.Timeline;
@@ -35,6 +36,7 @@ import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.log.JobTimes;
 import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.CoordinatorMessage;
@@ -59,6 +61,8 @@ public final class Scheduler {
 
   /** A takeover starts each wait for an absent or failing worker again, so a term outlasts both. */
   private static final long MIN_TERM_MILLIS = 300_000;
+
+  private static final int MIN_WORKER_FAULT_COUNT = 3;
 
   private final LogicalClock clock;
   private final Cluster cluster;
@@ -267,10 +271,23 @@ public final class Scheduler {
   public boolean hasJobWithoutWorker() {
     List<Job> jobs =
         graph.listJobs().stream().filter(job -> !job.getLedger().isComplete()).toList();
-    Predicate<Job> lacksWorker = job -> cluster.getWorkers().stream().noneMatch(job::canUseWorker);
+    Predicate<Job> lacksWorker =
+        job ->
+            cluster.getWorkers().stream()
+                .noneMatch(worker -> job.canUseWorker(worker) && !keepsFailing(job, worker));
     return clock.getActiveMillis() < MIN_TERM_MILLIS
         ? !jobs.isEmpty() && jobs.stream().allMatch(lacksWorker)
         : jobs.stream().anyMatch(lacksWorker);
+  }
+
+  /** Returns whether {@code job} gets nothing but faults from {@code worker}, as of a full disk. */
+  private static boolean keepsFailing(Job job, Worker worker) {
+    AttemptFailure failure = job.getInfrastructureFailure();
+    JobWorker jobWorker = job.findJobWorker(worker);
+    return failure != null
+        && failure.getCause() == FailureCause.WORKER_FAULT
+        && jobWorker != null
+        && jobWorker.getConsecutiveFailureCount() >= MIN_WORKER_FAULT_COUNT;
   }
 
   /** Returns healthy hosts for the replicas of the log, or none if storage is to choose. */
