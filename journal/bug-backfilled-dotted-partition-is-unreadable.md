@@ -1,9 +1,10 @@
-# A backfill of `metric=cpu.temp` beside `metric=cpu` makes its table unreadable (open)
+# A backfill of `metric=cpu.temp` beside `metric=cpu` made its table unreadable
 
 Found by a model testing the fixes of formats.
 
-- **How it showed.** Later jobs refused that partition as incomplete. 0.3.0 read the table.
+- **How it showed.** Later jobs refused that partition as incomplete, and advised deleting it. 0.3.0 read the table.
 - **Cause.** A backfill [keeps the name of its output](bug-backfill-duplicates-partition-of-release.md), which readers take for a staging copy of its sibling.
-- **Fix.** None was tried. Refusing that name must spare a job that writes a staging directory such as `dt=1.tmp`, and the check of paths does not know which job is a backfill.
-- **Test.** `OutputColumnsTest.backfillOfADottedValueLeavesItsTableReadable` is expected to fail.
-- **Cost.** None.
+- **Fix.** A backfill that would create either of the two directories beside the other is refused, and the message gives the spelling of a full run, `metric=cpu%2Etemp`. So does the message of a reader.
+- **Rejected.** Reading such a directory would count a real staging copy, such as `country=US.tmp`, twice.
+- **Test.** `BackfillTableFileTest.refusesAPartitionThatMakesItsTableUnreadable` and `OutputColumnsTest.backfillOfADottedValueLeavesItsTableReadable`.
+- **Cost.** 0.3.0 accepted that backfill. Two backfills that create both directories at once are not refused.

@@ -142,7 +142,7 @@ public final class Backfill {
       String column = name.substring(0, name.indexOf('='));
       if (Arrays.stream(settings.getOrDefault(PARTITION_COLUMNS_SETTING, "").split(","))
               .anyMatch(column::equalsIgnoreCase)
-          && !("/" + getPartition(settings)).contains("/" + name + "/")) {
+          && !isBackfilled(name, settings)) {
         throw new IllegalArgumentException(
             "Output %s names a partition of a column in %s, so the setting %s must hold %s/"
                 .formatted(output, PARTITION_COLUMNS_SETTING, SETTING, name));
@@ -153,6 +153,7 @@ public final class Backfill {
   /**
    * Throws if the table already holds the rows of the partition {@code output} under another path:
    * with another spelling of a column or a value, or with the partition columns in another order.
+   * Also throws if readers would take a partition for a staging directory.
    */
   public static void checkNoDuplicate(
       Storage storage, StoragePath output, Map<String, String> settings) throws StorageException {
@@ -166,7 +167,8 @@ public final class Backfill {
     for (StoragePath path = output; path.isPartition(); path = path.getParent()) {
       String[] own = path.getName().split("=", 2);
       values.addFirst(own[1]);
-      for (StoragePath sibling : listPartitions(storage, path.getParent())) {
+      List<StoragePath> siblings = listPartitions(storage, path.getParent());
+      for (StoragePath sibling : siblings) {
         String[] other = sibling.getName().split("=", 2);
         String column = normalizeColumn(other[0]);
         if (column.equals(normalizeColumn(own[0]))
@@ -176,6 +178,9 @@ public final class Backfill {
               "Output %s could repeat rows of %s; name the partition columns with the table's spelling and in its order"
                   .formatted(output, sibling));
         }
+      }
+      if (isBackfilled(path.getName(), settings) && !storage.exists(path)) {
+        IncompleteNames.checkNewPartition(storage, path, siblings);
       }
     }
     // Text may have both 7 and 007. Only a task knows the column's type.
@@ -192,6 +197,10 @@ public final class Backfill {
                 + ". If the values are different texts, create the output directory and pass --overwrite");
       }
     }
+  }
+
+  private static boolean isBackfilled(String partitionName, Map<String, String> settings) {
+    return ("/" + getPartition(settings)).contains("/" + partitionName + "/");
   }
 
   /** Returns another directory that spells the last {@code count} partitions of {@code output}. */

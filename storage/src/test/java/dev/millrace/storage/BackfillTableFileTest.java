@@ -1,6 +1,7 @@
 package dev.millrace.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.storage.file.FileStorage;
@@ -10,6 +11,8 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BackfillTableFileTest {
   @Test
@@ -22,6 +25,40 @@ class BackfillTableFileTest {
                 Backfill.checkNoDuplicate(
                     new FileStorage(), StoragePath.of(table.resolve("hour=7")), settings))
         .hasMessageContaining("hour=07");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "metric=cpu, metric=cpu.temp, name it metric=cpu%2Etemp",
+    "metric=cpu.temp, metric=cpu, rename that directory to metric=cpu%2Etemp",
+    "metric=cpu, metric=7.part, name it metric=7%2Epart"
+  })
+  void refusesAPartitionThatMakesItsTableUnreadable(
+      String existing, String name, String advice, @TempDir Path table) throws IOException {
+    Files.createDirectory(table.resolve(existing));
+
+    assertThatThrownBy(() -> checkBackfill(table, name)).hasMessageEndingWith(advice);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "metric=cpu, metric=cpu%2Etemp",
+    "metric=io, metric=cpu.temp",
+    "metric=cpu.temp, metric=cpu.temp",
+    "metric=7.tmp, metric=7"
+  })
+  void acceptsAPartitionThatKeepsItsTableReadable(String existing, String name, @TempDir Path table)
+      throws IOException {
+    Files.createDirectory(table.resolve(existing));
+
+    assertThatCode(() -> checkBackfill(table, name)).doesNotThrowAnyException();
+  }
+
+  private static void checkBackfill(Path table, String name) throws IOException {
+    Backfill.checkNoDuplicate(
+        new FileStorage(),
+        StoragePath.of(table.resolve(name)),
+        Map.of(Backfill.SETTING, name + "/", Backfill.PARTITION_COLUMNS_SETTING, "metric"));
   }
 
   @Test

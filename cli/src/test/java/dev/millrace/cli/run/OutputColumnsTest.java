@@ -253,7 +253,6 @@ class OutputColumnsTest extends LocalRunFixture {
   }
 
   @Test
-  @ExpectedFailure(bug = "backfilled-dotted-partition-is-unreadable", message = "is incomplete")
   void backfillOfADottedValueLeavesItsTableReadable() throws IOException {
     Path job = writeCopyJob("String metric, long cost");
     Path table = output;
