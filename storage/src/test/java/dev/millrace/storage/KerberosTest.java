@@ -3,16 +3,25 @@ package dev.millrace.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.storage.hdfs.TaskCredentials;
 import dev.millrace.storage.routing.RoutingStorage;
 import dev.millrace.storage.routing.UserStorages;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.minikdc.MiniKdc;
+import org.apache.hadoop.security.Credentials;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the client in its own process, because a Hadoop login is global to a JVM. */
 @Timeout(180)
@@ -28,28 +37,7 @@ class KerberosTest {
     try {
       Path keytab = directory.resolve("millrace.keytab");
       kdc.createPrincipal(keytab.toFile(), "millrace/localhost");
-      Map<String, String> settings =
-          Map.of(
-              "hadoop.security.authentication",
-              "kerberos",
-              "dfs.namenode.kerberos.principal",
-              PRINCIPAL,
-              "dfs.namenode.keytab.file",
-              keytab.toString(),
-              "dfs.datanode.kerberos.principal",
-              PRINCIPAL,
-              "dfs.datanode.keytab.file",
-              keytab.toString(),
-              "dfs.web.authentication.kerberos.principal",
-              PRINCIPAL,
-              "dfs.block.access.token.enable",
-              "true",
-              "dfs.data.transfer.protection",
-              "authentication",
-              "ignore.secure.ports.for.testing",
-              "true",
-              "dfs.replication",
-              "1");
+      Map<String, String> settings = createSettings(keytab);
       HdfsProcesses.writeSiteFile(directory, settings);
       List<String> jvmOptions = List.of("-Djava.security.krb5.conf=" + kdc.getKrb5conf());
       try (HdfsProcesses hdfs = new HdfsProcesses(directory, jvmOptions, settings)) {
@@ -107,6 +95,85 @@ class KerberosTest {
           .containsPattern("requiresKerberos=true: .*\\.StorageException: .*does not use Kerberos");
     } finally {
       kdc.stop();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void issuesTheNameNodesTokenWhileTheKmsIsDown(boolean acceptsConnections) throws Exception {
+    MiniKdc kdc = new MiniKdc(MiniKdc.createConf(), directory.toFile());
+    kdc.start();
+    try (var kms = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      Path keytab = directory.resolve("millrace.keytab");
+      kdc.createPrincipal(keytab.toFile(), "millrace/localhost");
+      Map<String, String> settings = new HashMap<>(createSettings(keytab));
+      settings.put("hadoop.proxyuser.millrace.hosts", "*");
+      settings.put("hadoop.proxyuser.millrace.users", "ana");
+      List<String> jvmOptions = List.of("-Djava.security.krb5.conf=" + kdc.getKrb5conf());
+      try (var hdfs = new HdfsProcesses(directory, jvmOptions, settings)) {
+        int kmsPort = acceptsConnections ? kms.getLocalPort() : HdfsProcesses.findFreePort();
+        settings.put("hadoop.security.key.provider.path", "kms://http@127.0.0.1:" + kmsPort + "/kms");
+        settings.put("hadoop.security.kms.client.timeout", "600");
+        HdfsProcesses.writeSiteFile(directory, settings);
+        hdfs.startDaemons("namenode");
+
+        assertThat(
+                runClient(
+                    TokenClient.class,
+                    hdfs,
+                    jvmOptions,
+                    Map.of(
+                        "MILLRACE_KERBEROS_PRINCIPAL",
+                        PRINCIPAL,
+                        "MILLRACE_KERBEROS_KEYTAB",
+                        keytab.toString())))
+            .contains("[HDFS_DELEGATION_TOKEN], refreshMillis=5000");
+      }
+    } finally {
+      kdc.stop();
+    }
+  }
+
+  private static Map<String, String> createSettings(Path keytab) {
+      return
+          Map.of(
+              "hadoop.security.authentication",
+              "kerberos",
+              "dfs.namenode.kerberos.principal",
+              PRINCIPAL,
+              "dfs.namenode.keytab.file",
+              keytab.toString(),
+              "dfs.datanode.kerberos.principal",
+              PRINCIPAL,
+              "dfs.datanode.keytab.file",
+              keytab.toString(),
+              "dfs.web.authentication.kerberos.principal",
+              PRINCIPAL,
+              "dfs.block.access.token.enable",
+              "true",
+              "dfs.data.transfer.protection",
+              "authentication",
+              "ignore.secure.ports.for.testing",
+              "true",
+              "dfs.replication",
+              "1");
+  }
+
+  static final class TokenClient {
+    private TokenClient() {}
+
+    public static void main(String[] arguments) throws Exception {
+      try (var users = new UserStorages(1_000, /* requiresKerberos= */ true)) {
+        TaskCredentials issued =
+            users.issueCredentials("ana", List.of(StoragePath.parse(arguments[0])));
+        var credentials = new Credentials();
+        credentials.readTokenStorageStream(
+            new DataInputStream(new ByteArrayInputStream(issued.tokens())));
+        System.out.println(
+            credentials.getAllTokens().stream().map(token -> token.getKind()).toList()
+                + ", refreshMillis="
+                + issued.refreshMillis());
+      }
     }
   }
 

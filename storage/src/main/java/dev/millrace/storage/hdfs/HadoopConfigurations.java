@@ -12,9 +12,13 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.security.SecurityUtil;
 import org.apache.hadoop.security.UserGroupInformation;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Builds the Hadoop client's configuration from the environment, and logs in. */
 final class HadoopConfigurations {
+  private static final Logger LOG = LoggerFactory.getLogger(HadoopConfigurations.class);
+
   /**
    * Applied where the site's files are silent. Hadoop's own values wait a minute for a dead peer.
    */
@@ -57,8 +61,22 @@ final class HadoopConfigurations {
       for (String name : List.of("core-site.xml", "hdfs-site.xml")) {
         site.addResource(new org.apache.hadoop.fs.Path(Path.of(directory, name).toUri()));
       }
+      addTlsSettings(site, Path.of(directory, site.get("hadoop.ssl.client.conf", "ssl-client.xml")));
     }
     return site;
+  }
+
+  /** Hadoop seeks {@code file} only on the class path, and otherwise uses the client's settings. */
+  private static void addTlsSettings(Configuration site, Path file) {
+    if (Files.isReadable(file)) {
+      var settings = new Configuration(false);
+      settings.addResource(new org.apache.hadoop.fs.Path(file.toUri()));
+      try {
+        settings.forEach(setting -> site.setIfUnset(setting.getKey(), setting.getValue()));
+      } catch (RuntimeException e) {
+        LOG.warn("Cannot parse {}, which only a KMS with https needs: {}", file, e.toString());
+      }
+    }
   }
 
   /** For the identity of this process. */

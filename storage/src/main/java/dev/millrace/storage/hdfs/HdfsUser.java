@@ -30,7 +30,7 @@ public final class HdfsUser {
     UserGroupInformation createIdentity(Configuration configuration) throws IOException;
   }
 
-  private record Client(Storage storage, DelegationTokens tokens) {}
+  private record Client(Storage storage, DelegationTokens tokens, KmsTokens kmsTokens) {}
 
   private final Map<String, String> environment;
   private final Login login;
@@ -94,8 +94,9 @@ public final class HdfsUser {
     long refreshMillis = DelegationTokens.MAX_REFRESH_MILLIS;
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     for (StoragePath path : paths) {
-      DelegationTokens tokens = getClient(path).tokens();
-      refreshMillis = Math.min(refreshMillis, callHadoop(path, () -> tokens.addTo(credentials)));
+      Client client = getClient(path);
+      refreshMillis = Math.min(refreshMillis, callHadoop(path, () -> client.tokens().addTo(credentials)));
+      refreshMillis = Math.min(refreshMillis, client.kmsTokens().addTo(credentials, path));
     }
     if (credentials.numberOfTokens() > 0) {
       HdfsErrors.runHadoop(
@@ -123,7 +124,7 @@ public final class HdfsUser {
     // The client keeps the identity that created it, but creates a KMS client in a later call.
     Impersonation impersonation = call -> HdfsUser.<@Nullable Object>callAs(identity, call::call);
     return new Client(
-        impersonation.applyTo(storage), new DelegationTokens(storage.getFileSystem(), identity));
+        impersonation.applyTo(storage), DelegationTokens.forNameService(storage.getFileSystem(), identity), new KmsTokens(DelegationTokens.forKms(storage.getFileSystem(), identity)));
   }
 
   static <T extends @Nullable Object> T callAs(
