@@ -112,7 +112,8 @@ class KerberosTest {
       List<String> jvmOptions = List.of("-Djava.security.krb5.conf=" + kdc.getKrb5conf());
       try (var hdfs = new HdfsProcesses(directory, jvmOptions, settings)) {
         int kmsPort = acceptsConnections ? kms.getLocalPort() : HdfsProcesses.findFreePort();
-        settings.put("hadoop.security.key.provider.path", "kms://http@127.0.0.1:" + kmsPort + "/kms");
+        settings.put(
+            "hadoop.security.key.provider.path", "kms://http@127.0.0.1:" + kmsPort + "/kms");
         settings.put("hadoop.security.kms.client.timeout", "600");
         HdfsProcesses.writeSiteFile(directory, settings);
         hdfs.startDaemons("namenode");
@@ -135,28 +136,27 @@ class KerberosTest {
   }
 
   private static Map<String, String> createSettings(Path keytab) {
-      return
-          Map.of(
-              "hadoop.security.authentication",
-              "kerberos",
-              "dfs.namenode.kerberos.principal",
-              PRINCIPAL,
-              "dfs.namenode.keytab.file",
-              keytab.toString(),
-              "dfs.datanode.kerberos.principal",
-              PRINCIPAL,
-              "dfs.datanode.keytab.file",
-              keytab.toString(),
-              "dfs.web.authentication.kerberos.principal",
-              PRINCIPAL,
-              "dfs.block.access.token.enable",
-              "true",
-              "dfs.data.transfer.protection",
-              "authentication",
-              "ignore.secure.ports.for.testing",
-              "true",
-              "dfs.replication",
-              "1");
+    return Map.of(
+        "hadoop.security.authentication",
+        "kerberos",
+        "dfs.namenode.kerberos.principal",
+        PRINCIPAL,
+        "dfs.namenode.keytab.file",
+        keytab.toString(),
+        "dfs.datanode.kerberos.principal",
+        PRINCIPAL,
+        "dfs.datanode.keytab.file",
+        keytab.toString(),
+        "dfs.web.authentication.kerberos.principal",
+        PRINCIPAL,
+        "dfs.block.access.token.enable",
+        "true",
+        "dfs.data.transfer.protection",
+        "authentication",
+        "ignore.secure.ports.for.testing",
+        "true",
+        "dfs.replication",
+        "1");
   }
 
   static final class TokenClient {

@@ -1,6 +1,7 @@
 package dev.millrace.coordinator.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.millrace.coordinator.log.LogDirectory;
 import dev.millrace.protocol.security.ClusterKeys;
@@ -12,6 +13,10 @@ import dev.millrace.storage.file.FileStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributeView;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class LogMarker {
   private static final Logger LOG = LoggerFactory.getLogger(LogMarker.class);
+  private static final Duration TEMPORARY_MARKER_LIFETIME = Duration.ofDays(3_650);
 
   /** See {@link FileStorage#findUnmountedMountPoint}. */
   interface MountTable {
@@ -95,9 +101,24 @@ public final class LogMarker {
 
   /** Records that the state directory has a log. */
   void writeIfAbsent() {
-    if (!stateDirectory.isLocal() || files.stream().anyMatch(Files::exists)) {
+    if (!stateDirectory.isLocal()) {
       return;
     }
+    if (files.stream().noneMatch(Files::exists)) {
+      writeFile();
+    }
+    // The last directory is temporary, and its cleaner spares a file whose times are recent or
+    // later.
+    FileTime expiry = FileTime.from(Instant.now().plus(TEMPORARY_MARKER_LIFETIME));
+    try {
+      Files.getFileAttributeView(files.getLast(), BasicFileAttributeView.class, NOFOLLOW_LINKS)
+          .setTimes(expiry, expiry, /* createTime= */ null);
+    } catch (IOException e) {
+      LOG.debug("Cannot set the times of {}", files.getLast(), e);
+    }
+  }
+
+  private void writeFile() {
     for (Path file : files) {
       try {
         PrivateFiles.writeFile(file, (stateDirectory + "\n").getBytes(UTF_8));

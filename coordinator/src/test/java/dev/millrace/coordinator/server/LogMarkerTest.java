@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +10,9 @@ import dev.millrace.storage.StorageUnavailableException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -36,6 +40,18 @@ class LogMarkerTest {
       Files.delete(file);
     }
     assertThatCode(marker::requireNewStateDirectory).doesNotThrowAnyException();
+  }
+
+  /** A cleaner deletes the files whose access and modification times are older than its limit. */
+  @Test
+  void markerInTheTemporaryDirectoryDoesNotAge() throws IOException {
+    try (Stream<Path> files = Files.list(markerDirectory)) {
+      var times = Files.readAttributes(files.findFirst().orElseThrow(), BasicFileAttributes.class);
+      Instant limit = Instant.now().plus(Duration.ofDays(365));
+
+      assertThat(times.lastModifiedTime().toInstant()).isAfter(limit);
+      assertThat(times.lastAccessTime().toInstant()).isAfter(limit);
+    }
   }
 
   @Test

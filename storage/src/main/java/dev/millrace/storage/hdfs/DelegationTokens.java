@@ -9,8 +9,8 @@ import org.apache.hadoop.security.token.DelegationTokenIssuer;
 import org.apache.hadoop.security.token.Token;
 
 /**
- * One user's delegation tokens for one name service, or for its KMS. Only this process can renew them,
- * and it does so only while it is asked for them, so they expire after the user's last job.
+ * One user's delegation tokens for one name service, or for its KMS. Only this process can renew
+ * them, and it does so only while it is asked for them, so they expire after the user's last job.
  * Thread-safe.
  */
 final class DelegationTokens {
@@ -28,13 +28,15 @@ final class DelegationTokens {
   private long initialValidityMillis;
   private long renewalNanos;
 
-  private DelegationTokens(DistributedFileSystem fileSystem, UserGroupInformation user, Issuer issuer) {
+  private DelegationTokens(
+      DistributedFileSystem fileSystem, UserGroupInformation user, Issuer issuer) {
     this.issuer = issuer;
     this.fileSystem = fileSystem;
     this.user = user;
   }
 
-  static DelegationTokens forNameService(DistributedFileSystem fileSystem, UserGroupInformation user) {
+  static DelegationTokens forNameService(
+      DistributedFileSystem fileSystem, UserGroupInformation user) {
     return new DelegationTokens(
         fileSystem,
         user,
@@ -52,7 +54,8 @@ final class DelegationTokens {
         user,
         (renewer, target) -> {
           DelegationTokenIssuer[] issuers = fileSystem.getAdditionalTokenIssuers();
-          for (DelegationTokenIssuer kms : issuers == null ? new DelegationTokenIssuer[0] : issuers) {
+          for (DelegationTokenIssuer kms :
+              issuers == null ? new DelegationTokenIssuer[0] : issuers) {
             kms.addDelegationTokens(renewer, target);
           }
         });
@@ -67,10 +70,12 @@ final class DelegationTokens {
     if (tokens.numberOfTokens() == 0 || (ageMillis >= getRefreshMillis() && !tryRenewTokens())) {
       Credentials issued = new Credentials();
       String renewer = UserGroupInformation.getLoginUser().getUserName();
-      HdfsUser.callAs(user, () -> {
-        issuer.addTokens(renewer, issued);
-        return issued;
-      });
+      HdfsUser.callAs(
+          user,
+          () -> {
+            issuer.addTokens(renewer, issued);
+            return issued;
+          });
       initialValidityMillis = renewTokens(issued); // Only a renewal reveals the expiry.
       tokens = issued;
     }

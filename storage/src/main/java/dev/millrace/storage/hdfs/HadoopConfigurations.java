@@ -61,7 +61,8 @@ final class HadoopConfigurations {
       for (String name : List.of("core-site.xml", "hdfs-site.xml")) {
         site.addResource(new org.apache.hadoop.fs.Path(Path.of(directory, name).toUri()));
       }
-      addTlsSettings(site, Path.of(directory, site.get("hadoop.ssl.client.conf", "ssl-client.xml")));
+      addTlsSettings(
+          site, Path.of(directory, site.get("hadoop.ssl.client.conf", "ssl-client.xml")));
     }
     return site;
   }

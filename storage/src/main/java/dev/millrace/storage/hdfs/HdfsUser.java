@@ -95,7 +95,8 @@ public final class HdfsUser {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     for (StoragePath path : paths) {
       Client client = getClient(path);
-      refreshMillis = Math.min(refreshMillis, callHadoop(path, () -> client.tokens().addTo(credentials)));
+      refreshMillis =
+          Math.min(refreshMillis, callHadoop(path, () -> client.tokens().addTo(credentials)));
       refreshMillis = Math.min(refreshMillis, client.kmsTokens().addTo(credentials, path));
     }
     if (credentials.numberOfTokens() > 0) {
@@ -124,7 +125,9 @@ public final class HdfsUser {
     // The client keeps the identity that created it, but creates a KMS client in a later call.
     Impersonation impersonation = call -> HdfsUser.<@Nullable Object>callAs(identity, call::call);
     return new Client(
-        impersonation.applyTo(storage), DelegationTokens.forNameService(storage.getFileSystem(), identity), new KmsTokens(DelegationTokens.forKms(storage.getFileSystem(), identity)));
+        impersonation.applyTo(storage),
+        DelegationTokens.forNameService(storage.getFileSystem(), identity),
+        new KmsTokens(DelegationTokens.forKms(storage.getFileSystem(), identity)));
   }
 
   static <T extends @Nullable Object> T callAs(

@@ -52,11 +52,13 @@ final class KmsTokens {
       return switch (e.getCause()) {
         case StorageUnavailableException outage -> reportOutage(path, outage.getMessage());
         case StorageException refusal -> throw refusal;
-        case null, default -> throw new IllegalStateException("The request for a KMS token failed", e);
+        case null, default ->
+            throw new IllegalStateException("The request for a KMS token failed", e);
       };
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
-      throw StorageException.wrap(path, new InterruptedIOException("the request for a KMS token was interrupted"));
+      throw StorageException.wrap(
+          path, new InterruptedIOException("the request for a KMS token was interrupted"));
     }
   }
 
