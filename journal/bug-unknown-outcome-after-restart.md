@@ -23,4 +23,15 @@ The same evidence decides after a permanent error, such as a denied permission. 
 **Open.** A snapshot's rollback restores inodes and times. On the output's own file system it restores the staging directory too, but on another one it is undetectable, so such a job has no marker and still ends `UNKNOWN`.
 The expected failure is `PendingMarkerTest#failsAJobWhoseStagingDirectoryWasDeletedFromAnotherFileSystem`.
 
-**Limit.** One procedure deceives a marker: an ancestor of the state directory (on HDFS, also the directory itself) is renamed away, a copy leads at the old path, and the original is later renamed back. The manual says to restore by copying.
+No fix is possible for that case. Take a job that commits, whose output is consumed and whose parent is deleted, and then roll the state directory's file system back to before the commit. Every byte, inode and time that a leader can read
+then equals those after a mere deletion of the running job's parent. Any rule that fails the second job also fails the first, which has committed.
+
+**A renamed ancestor.** An ancestor of the state directory is renamed away, a copy leads at the old path and commits, the output is consumed, and the original is renamed back. Its marker was intact, and the job was reported as failed.
+A marker is now void if an ancestor's change time is later than the marker and differs from its modification time, as after a rename (`PendingMarkerTest#doesNotFailAJobThatACopyHasPublishedWhileAnAncestorWasRenamed`).
+That remains open if the ancestor has since gained or lost an entry (`doesNotFailSuchAJobAfterTheAncestorGotANewEntry`), and on HDFS, which has no change time. The manual says to restore by copying.
+
+| Rejected | Why |
+|---|---|
+| Every change time of an ancestor voids the marker | Those of `/tmp` and of home directories change all the time, so no marker would last |
+| The copy's leader leaves a receipt beside the output | It is deleted with the parent, and inside a table it blocks the next overwrite |
+| A hard link between the marker and the staging directory | HDFS has none, and it cannot cross a bind mount |

@@ -97,6 +97,24 @@ public final class ApiClient {
     return sendRequest("GET", formatJobPath(jobId), null, JobStatus.class);
   }
 
+  /** Like {@link #getJob}, but takes no outcome from a leader that may have missed a later run. */
+  public JobStatus getLatestRun(String jobId) {
+    var call = new Call("GET", "/api/v1" + formatJobPath(jobId), null, 0);
+    byte[] reply =
+        channel.sendToLeader(
+            call,
+            response ->
+                response.status() == 200
+                    && !parseReply(response.body(), JobStatus.class).summary().state().isTerminal());
+    return parseReply(reply, JobStatus.class);
+  }
+
+  /** Like {@link #getReport}, but waits for a leader that cannot have missed a later run. */
+  public JobReport getLatestReport(String jobId) {
+    var call = new Call("GET", "/api/v1" + formatJobPath(jobId) + "/report", null, 0);
+    return parseReply(channel.sendToLeader(call, _ -> false), JobReport.class);
+  }
+
   /** Returns the job's status as soon as it has ended, or after {@code waitMillis}. */
   public JobStatus awaitJob(String jobId, long waitMillis) {
     String path = "/api/v1" + formatJobPath(jobId) + "?waitMillis=" + waitMillis;

@@ -118,7 +118,9 @@ final class HttpTransport {
     try (InputStream input =
         status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
       byte[] body = input == null ? new byte[0] : input.readAllBytes();
-      if (body.length < connection.getContentLengthLong()) {
+      // HttpURLConnection takes the end of the stream for the end of the headers.
+      if (body.length < connection.getContentLengthLong()
+          || (status == HttpURLConnection.HTTP_OK && body.length == 0 && call.path().startsWith("/api/"))) {
         throw new IOException("the connection closed in the middle of the response");
       }
       return new Response(status, body, connection.getHeaderField(ApiHeaders.LOG_STALLED) != null);

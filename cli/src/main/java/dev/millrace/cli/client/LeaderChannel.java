@@ -1,5 +1,6 @@
 package dev.millrace.cli.client;
 
+import java.util.function.Predicate;
 import dev.millrace.cli.client.HttpTransport.Call;
 import dev.millrace.cli.client.HttpTransport.Response;
 import dev.millrace.cli.support.CommandException;
@@ -55,6 +56,11 @@ final class LeaderChannel {
    * @throws CommandException if no leader answers within the retry timeout
    */
   byte[] sendToLeader(Call call) {
+    return sendToLeader(call, _ -> true);
+  }
+
+  /** Waits for a leader whose log works, unless {@code mayBeOutdated} accepts another's reply. */
+  byte[] sendToLeader(Call call, Predicate<Response> mayBeOutdated) {
     int responseTimeoutMillis = FIRST_RESPONSE_TIMEOUT_MILLIS;
     long startNanos = System.nanoTime() + call.waitMillis() * 1_000_000;
     boolean hasPrintedNotice = false;
@@ -71,6 +77,9 @@ final class LeaderChannel {
         Response response = transport.sendRequest(url, call, responseTimeoutMillis);
         if (response.isLogStalled() && !probeCoordinators(PROBE_TIMEOUT_MILLIS, url).equals(url)) {
           throw new IOException(url + " has a successor");
+        }
+        if (response.isLogStalled() && !mayBeOutdated.test(response)) {
+          throw new IOException(url + " cannot write its log, so its answer may be outdated");
         }
         return requireSuccess(response);
       } catch (IOException failure) {

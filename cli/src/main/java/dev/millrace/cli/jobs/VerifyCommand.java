@@ -37,7 +37,7 @@ public final class VerifyCommand extends JobCommand {
   @Override
   public Integer call() throws IOException {
     ApiClient client = connection.createClient();
-    JobReport latest = client.getReport(jobId);
+    JobReport latest = client.getLatestReport(jobId);
     JobReport report = requireNonNullElse(latest.committedRun(), latest);
     JobSummary job = report.status().summary();
     if (!client.getCaller().canActAs(job.user())) {

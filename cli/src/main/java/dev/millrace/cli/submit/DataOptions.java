@@ -18,7 +18,6 @@ public final class DataOptions {
       names = "--input",
       paramLabel = "URI",
       arity = "1..*",
-      required = true,
       description = "Files, directories or globs: local paths, file: or hdfs: URIs.")
   private List<String> inputs = new ArrayList<>();
 
@@ -56,6 +55,9 @@ public final class DataOptions {
 
   /** Validates the options, and resolves relative paths against the working directory. */
   public JobDefinition defineJob(PreparedProgram program) {
+    if (inputs.isEmpty() && namedInputs.isEmpty()) {
+      throw new CommandException(ExitCode.USAGE, "--input is required, or --named-input for a pipeline");
+    }
     OptionChecks.requireAtLeast("--reducers", reducerCount, 0);
     OptionChecks.requireAtLeast("--split-size", splitBytes, 1);
     OptionChecks.requireAtLeast("--max-bad-records", maxBadRecords, 0);

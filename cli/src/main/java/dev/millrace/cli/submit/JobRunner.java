@@ -78,7 +78,7 @@ public final class JobRunner {
   public int waitForJob(String jobId) {
     JobStatus status;
     try {
-      status = client.getJob(jobId);
+      status = client.getLatestRun(jobId);
     } catch (CommandException e) {
       throw e.getExitCode() == ExitCode.USAGE ? e : createUnknownOutcomeException(jobId, e);
     }

@@ -56,7 +56,9 @@ record PipelineInputs(PreparedProgram program, List<String> uris) {
     for (String name : expected) {
       if (!given.contains(name)) {
         throw new CommandException(
-            ExitCode.USAGE, "the pipeline needs --named-input " + name + "=URI");
+            ExitCode.USAGE,
+            "the pipeline needs "
+                + (name.equals(PipelineGraph.DEFAULT_INPUT) ? "--input" : "--named-input " + name + "=URI"));
       }
     }
     for (String name : given) {

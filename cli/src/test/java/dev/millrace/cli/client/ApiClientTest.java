@@ -67,6 +67,24 @@ class ApiClientTest {
   }
 
   @Test
+  void repeatsRequestAfterReplyThatEndsWithinItsHeaders() throws IOException {
+    var requestCount = new AtomicInteger();
+    URI url =
+        startServer(
+            exchange -> {
+              if (exchange.getRequestURI().getPath().startsWith("/api")
+                  && requestCount.incrementAndGet() == 1) {
+                exchange.sendResponseHeaders(200, 0); // Neither a length nor a body.
+                exchange.close();
+              } else {
+                sendJson(exchange, 200, List.of());
+              }
+            });
+
+    assertThat(createClient(LONG_TIMEOUT, url).listJobs()).isEmpty();
+  }
+
+  @Test
   void repeatsRequestAfterTruncatedReplyAndUnavailableStorage() throws IOException {
     var requestCount = new AtomicInteger();
     URI url =
@@ -244,6 +262,25 @@ class ApiClientTest {
     hasTakenOver.set(true);
 
     assertThat(client.awaitJob("day", 1).summary().state()).isEqualTo(JobState.COMMITTED);
+  }
+
+  @Test
+  void waitTakesNoOutcomeFromALeaderWithStalledLog() throws IOException {
+    var statusCount = new AtomicInteger();
+    URI url =
+        startServer(
+            exchange -> {
+              if (exchange.getRequestURI().getPath().startsWith("/health")) {
+                exchange.getResponseHeaders().set("Millrace-Log-Stalled", "true");
+                sendJson(exchange, 200, Map.of());
+              } else if (statusCount.incrementAndGet() == 1) {
+                exchange.getResponseHeaders().set("Millrace-Log-Stalled", "true");
+                sendJson(exchange, 200, createStatus("earlier", JobState.COMMITTED));
+              } else {
+                sendJson(exchange, 200, createStatus("later", JobState.UNKNOWN));
+              }
+            });
+    assertThat(createClient(LONG_TIMEOUT, url).getLatestRun("day").requestId()).isEqualTo("later");
   }
 
   private static Map<String, Object> createStatus(String requestId, JobState state) {

@@ -174,6 +174,29 @@ class TextFormatsTest extends LocalRunFixture {
   }
 
   @Test
+  void pipelineMayReadOnlyNamedInputs() throws IOException {
+    writeInput("a", "c1\nc1\n");
+    Path job =
+        writeFile(
+            "Daily.java",
+            """
+            import dev.millrace.api.*;
+            public class Daily implements Pipeline {
+              public void define(Graph graph) {
+                graph.addStage("counts", Count.class, graph.getInput("events")).publish();
+              }
+              static class Count implements SumJob<Text, Long> {
+                public void map(Line line, Emitter<Text, Long> output) { output.emit(line.getText(), 1L); }
+              }
+            }
+            """);
+    List<Object> command = List.of("run", job, "--sequential", "--output", output);
+    assertThat(runCommand(command).exitCode()).isEqualTo(2);
+    Outcome outcome = runCommand(command, "--named-input=events=" + input);
+    assertThat(output.resolve("counts/part-00000")).as(outcome.stderr()).hasContent("c1\t2");
+  }
+
+  @Test
   void truncatedLineIsOneBadRecord() throws IOException {
     writeInput("a.csv", "id,site_name,cost\n0,\"cut\n1,é,3\n2,\"é\",4\n");
     for (Path job : writeJobs()) {

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.commit;
 
+import java.time.Instant;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.Storage;
@@ -65,7 +66,8 @@ final class PendingMarker {
   boolean isIntact(JobPlan plan) throws StorageUnavailableException {
     try {
       return !plan.getMarkerDirectoryUri().isEmpty()
-          && storage.exists(getPath().resolve(computeVersion()));
+          && storage.exists(getPath().resolve(computeVersion()))
+          && !mayHaveMovedWithAnAncestor();
     } catch (StorageUnavailableException e) {
       throw e;
     } catch (StorageException _) {
@@ -102,6 +104,28 @@ final class PendingMarker {
     } catch (PathNotFoundException _) {
       // It holds no marker.
     }
+  }
+
+  /**
+   * A rename sets a directory's change time alone, and a new or deleted entry also sets its
+   * modification time. That is read twice, because entries may change between the reads.
+   */
+  private boolean mayHaveMovedWithAnAncestor() throws StorageException {
+    Optional<Instant> markerTime = storage.findChangeTime(getPath());
+    if (markerTime.isEmpty()) {
+      return false;
+    }
+    StoragePath state = storage.resolveCanonicalPath(stateDirectory);
+    for (StoragePath path = state.getParent(); !path.isRoot(); path = path.getParent()) {
+      long modificationNanos = storage.getStatus(path).modificationTimeNanos();
+      Instant changeTime = storage.findChangeTime(path).orElseThrow();
+      if (changeTime.isAfter(markerTime.get())
+          && !changeTime.equals(Instant.EPOCH.plusNanos(modificationNanos))
+          && storage.getStatus(path).modificationTimeNanos() == modificationNanos) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private StoragePath getPath() {

@@ -131,15 +131,24 @@ final class StagingDirectory {
    * with {@code outputIdentity} proves that it is mounted, possibly at another mount point.
    */
   void requireMounted(String outputIdentity) throws StorageException {
-    if (isUnmounted(storage, root, mount) && !isPublished(outputIdentity)) {
+    if ((mount.isEmpty() ? resemblesMountPoint() : isUnmounted(storage, root, mount))
+        && !isPublished(outputIdentity)) {
       throw new StorageUnavailableException(
           "The coordinator lacks the mount of "
-              + mount
+              + (mount.isEmpty() ? root.getParent() : mount)
               + ". If that file system is lost, create "
               + root
               + " to end the job",
           null);
     }
+  }
+
+  /** For a job of a release that recorded no mount. */
+  private boolean resemblesMountPoint() throws StorageException {
+    return root.isLocal()
+        && !storage.exists(root)
+        && storage.findMount(root).isPresent()
+        && (!storage.exists(root.getParent()) || storage.listDirectory(root.getParent()).isEmpty());
   }
 
   /**

@@ -126,10 +126,12 @@ final class SubmissionChecker {
     if (!output.isLocal()) { // A NameNode has any number of names and addresses.
       return output.startsWith(output.withPath(stateDirectory.path()));
     }
-    // A bind mount gives a directory a second canonical path.
+    // A bind mount gives a directory a second canonical path. The roots of two file systems that
+    // were created in the same second have one identity, but their subdirectories do not.
     Optional<String> stateIdentity = stateStorage.findIdentity(stateDirectory);
     for (StoragePath path = output; !path.isRoot(); path = path.getParent()) {
-      if (stateIdentity.isPresent() && stateIdentity.equals(storage.findIdentity(path))) {
+      if (stateIdentity.isPresent() && stateIdentity.equals(storage.findIdentity(path))
+          && stateStorage.findIdentity(stateDirectory.resolve("log")).equals(storage.findIdentity(path.resolve("log")))) {
         return true;
       }
     }

@@ -63,7 +63,10 @@ final class JobRoutes {
     long waitMillis = getWaitMillis(request);
     JobRequest job =
         SubmissionDecoder.decodeSubmission(
-            request.parseBody(JobSubmission.class), request.caller());
+            request.parseBody(JobSubmission.class), request.caller())
+            .toBuilder()
+            .setIsRefusalFinal(!request.getIdempotencyKey().isEmpty())
+            .build();
     JobStatus status = service.call(new Request.SubmitJob(request.caller(), job));
     return waitMillis == 0
         ? Reply.ofJson(status)

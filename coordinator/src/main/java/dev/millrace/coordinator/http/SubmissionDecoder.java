@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.http;
 
+import java.util.regex.Pattern;
 import static dev.millrace.coordinator.http.ApiException.requireField;
 import static dev.millrace.coordinator.http.ApiException.requireRange;
 import static java.util.Objects.requireNonNullElse;
@@ -21,6 +22,22 @@ import org.jspecify.annotations.Nullable;
 final class SubmissionDecoder {
   /** The end of the year 9999. Sums of such times cannot overflow. */
   private static final long MAX_MILLIS = 253_402_300_799_999L;
+
+  /** The keys that the engine reads from a submission. It would ignore any other. */
+  private static final Pattern SETTING_KEY =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java\\.(class|libraries)",
+              "python\\.(file|combine|columns|output-columns|interpreter)",
+              "streaming\\.(mapper|combiner|reducer|mapKey|partitionKey|sortOrder|outputKey|outputSeparator|modes|unsortedOutput)",
+              "command\\.archives",
+              "input\\.(header|minRangeBytes|columns\\.\\d+)",
+              "input\\.([\\w-]+\\.)?(format|encoding|delimiter|quoting|header-line|repeated-header|decimal-separator)",
+              "output\\.(format|header|compression|partition-by|backfill)",
+              "partition\\.boundaries",
+              "aggregates",
+              "pipeline\\..+"));
 
   private SubmissionDecoder() {}
 
@@ -103,7 +120,12 @@ final class SubmissionDecoder {
       program
           .settings()
           .forEach(
-              (key, value) -> result.putSettings(key, requireField("a setting's value", value)));
+              (key, value) -> {
+                if (!SETTING_KEY.matcher(key).matches()) {
+                  throw new ApiException(ErrorCode.INVALID, "settings has the unknown key " + key);
+                }
+                result.putSettings(key, requireField("a setting's value", value));
+              });
     }
     if (program.parameters() != null) {
       program

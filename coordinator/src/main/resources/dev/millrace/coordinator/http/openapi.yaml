@@ -39,7 +39,7 @@ paths:
     post:
       operationId: submitJob
       summary: Submit a job, or reattach to the same job with the same ID
-      parameters: [{$ref: "#/components/parameters/waitMillis"}]
+      parameters: [{$ref: "#/components/parameters/waitMillis"}, {$ref: "#/components/parameters/idempotencyKey"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/JobSubmission"}}}

@@ -98,6 +98,23 @@ class PendingMarkerTest {
   }
 
   @Test
+  void doesNotFailAJobThatACopyHasPublishedWhileAnAncestorWasRenamed() throws Exception {
+    runCommand("mv cluster original && cp -a original cluster");
+    publishOutput();
+    runCommand("rm -r cluster && mv original cluster");
+    assertThat(deleteTableAndVerify()).isEqualTo(new StorageResult.StagingMissing());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "unknown-outcome-after-restart", message = "staging directory was deleted")
+  void doesNotFailSuchAJobAfterTheAncestorGotANewEntry() throws Exception {
+    runCommand("mv cluster original && cp -a original cluster");
+    publishOutput();
+    runCommand("rm -r cluster && mv original cluster && touch cluster/notes");
+    assertThat(deleteTableAndVerify()).isEqualTo(new StorageResult.StagingMissing());
+  }
+
+  @Test
   void doesNotFailAJobThatACopyHasPublishedAtAnotherPath() throws Exception {
     runCommand("cp -a cluster/state copy");
     state = directory.resolve("copy");

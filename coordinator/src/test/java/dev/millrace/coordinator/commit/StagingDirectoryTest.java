@@ -1,5 +1,9 @@
 package dev.millrace.coordinator.commit;
 
+import dev.millrace.storage.ListingScope;
+import dev.millrace.storage.Storage;
+import java.util.Optional;
+import java.lang.reflect.Proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -222,6 +226,7 @@ class StagingDirectoryTest {
     request.getProgramBuilder().putAllSettings(new PipelineGraph(List.of(stage)).toSettings());
     JobPlan plan =
         createPlan().toBuilder()
+            .setOutputMount(new FileStorage().findMount(StoragePath.of(directory)).orElseThrow())
             .setPipeline(PipelinePlan.newBuilder().addStageNames("first"))
             .build();
     var planning =
@@ -235,6 +240,51 @@ class StagingDirectoryTest {
 
     PipelineStaging.createDirectories(new FileStorage(), plan, 1);
     assertThat(runOperation(planning)).isInstanceOf(StorageResult.RestartRequired.class);
+  }
+
+  @Test
+  void tellsTheStateDirectoryFromTheRootOfAnotherFileSystem() throws IOException {
+    var files = new FileStorage();
+    StoragePath state = StoragePath.of(Files.createDirectories(directory.resolve("state/log")));
+    StoragePath data = StoragePath.of(Files.createDirectory(directory.resolve("data")));
+    List<StoragePath> roots = List.of(state.getParent(), data);
+    var storage =
+        (Storage)
+            Proxy.newProxyInstance(
+                Storage.class.getClassLoader(),
+                new Class<?>[] {Storage.class},
+                (_, method, arguments) ->
+                    method.getName().equals("findIdentity")
+                            && roots.contains((StoragePath) arguments[0])
+                        ? Optional.of("inode 2")
+                        : method.invoke(files, arguments));
+    var artifacts = new ArtifactStore(files, state.getParent(), LogPosition.getDefaultInstance());
+    JobRequest request =
+        JobRequest.newBuilder()
+            .addInputUris(Files.writeString(directory.resolve("input"), "a\n").toString())
+            .setOutputUri(data.resolve("output").toString())
+            .build();
+
+    assertThat(
+            new SubmissionChecker(storage, storage, state.getParent(), artifacts)
+                .planJob(new StorageOperation.PlanJob(KEY, request), new ListingScope()))
+        .isInstanceOf(StorageResult.Planned.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"output", "table/output"})
+  void waitsForAnEmptyMountPointIfAnEarlierReleaseRecordedNoMount(String output)
+      throws IOException {
+    Path path = directory.resolve(output);
+    JobPlan plan =
+        JobPlanner.setStagingPaths(
+                JobPlan.newBuilder().setOutputUri(StoragePath.of(path).toString()), KEY)
+            .build();
+    var verification = new StorageOperation.VerifyStaging(KEY, plan, "identity");
+    assertThat(runOperation(verification)).isInstanceOf(StorageResult.Unavailable.class);
+
+    Files.createDirectories(path.resolveSibling("other-output"));
+    assertThat(runOperation(verification)).isEqualTo(new StorageResult.StagingMissing());
   }
 
   private JobPlan createPlan() {

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core;
 
+import java.util.List;
 import static dev.millrace.coordinator.core.model.ModelCluster.ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -177,6 +178,51 @@ class RepeatedRequestTest {
     small.submitJob(rerun);
     small.restartCoordinator();
     small.awaitCommit(rerun);
+  }
+
+  @Test
+  void theRetryOfAnActivePipelinesSubmissionReattaches() {
+    job.stageNames = List.of("first", "second");
+    cluster.submitJob(job);
+    assertThat(cluster.submitJob(job).requestId()).isEqualTo("first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"job", "owner"})
+  void doesNotRunARefusedSubmissionAfterTheCauseOfItsRefusalHasCommitted(String ownerId) {
+    job.request.setIsRefusalFinal(true);
+    var owner = new ModelJob(ownerId, 4, 3);
+    owner.request.setOutputUri(job.request.getOutputUri());
+    cluster.submitJob(owner);
+    assertThat(cluster.expectRejection(cluster.buildSubmission(job)))
+        .isEqualTo(RejectionReason.CONFLICT);
+    cluster.awaitCommit(owner);
+    restartFromSnapshot();
+
+    assertThat(cluster.expectRejection(cluster.buildSubmission(job)))
+        .isEqualTo(RejectionReason.CONFLICT);
+  }
+
+  @Test
+  void onlyARefusalThatIsNoOutageIsFinal() {
+    job.request.setIsRefusalFinal(true);
+    ModelJob delayed = createJob("delayed", 2);
+    delayed.request.setIsRefusalFinal(true);
+    cluster.storageOverride = _ -> new StorageResult.Unavailable("outage");
+    for (ModelJob refused : List.of(job, delayed)) {
+      assertThat(cluster.expectRejection(cluster.buildSubmission(refused)))
+          .isEqualTo(RejectionReason.UNAVAILABLE);
+    }
+    cluster.storageOverride = _ -> new StorageResult.Failed("missing input");
+    for (int delivery = 0; delivery < 2; delivery++) {
+      assertThat(cluster.expectRejection(cluster.buildSubmission(delayed)))
+          .isEqualTo(RejectionReason.INVALID);
+    }
+    cluster.storageOverride = _ -> null;
+
+    assertThat(cluster.expectRejection(cluster.buildSubmission(delayed)))
+        .isEqualTo(RejectionReason.CONFLICT);
+    assertThat(cluster.runJob(job).requestId()).isEqualTo("first");
   }
 
   @Test

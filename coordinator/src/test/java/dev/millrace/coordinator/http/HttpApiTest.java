@@ -226,6 +226,7 @@ class HttpApiTest {
       outputUri    | "relative" | outputUri must be absolute
       inputUris    | [null]     | inputUris is required
       program      | null       | program is required
+      program      | {"settings": {"output.formt": "CSV"}} | unknown key output.formt
       """)
   void namesInvalidField(String field, String json, String expectedMessage) throws Exception {
     Map<String, Object> job = api.createSubmission("invalid");

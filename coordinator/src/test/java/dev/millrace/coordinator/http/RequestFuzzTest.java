@@ -40,7 +40,7 @@ class RequestFuzzTest {
       """
       {"id":"a","name":"n","inputUris":["file:///in"],"outputUri":"file:///out","reducerCount":2,
        "splitBytes":9,"priority":1,"maxAttempts":3,"backups":true,"deadlineEpochMillis":5,
-       "maxBadRecords":0,"noProgressTimeoutMillis":7,"program":{"settings":{"k":"v"},
+       "maxBadRecords":0,"noProgressTimeoutMillis":7,"program":{"settings":{"java.class":"v"},
        "parameters":{"k":"v"},"artifacts":[{"name":"f","length":1,"executable":false,
        "sha256":"0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef"}]}}
       """;

@@ -135,7 +135,7 @@ public final class JobAdmission {
             requestId,
             request,
             active != null
-                ? active.getRequest()
+                ? active.getSubmission().getRequest()
                 : requireNonNull(ended).getSubmission().getRequest());
       } else if (planning != null && planning.request().equals(request)) {
         planning.requestIds().add(requestId);
@@ -161,7 +161,7 @@ public final class JobAdmission {
   /** A client repeats a request after UNAVAILABLE, so only a final refusal waits for the log. */
   private void refuseSubmission(long requestId, JobRequest request, RequestRejectedException e) {
     Command.Reject rejection = e.toCommand(requestId);
-    if (deduplicator.recordRefusal(request) && rejection.reason() != RejectionReason.UNAVAILABLE) {
+    if (deduplicator.recordRefusal(request, rejection.reason()) && rejection.reason() != RejectionReason.UNAVAILABLE) {
       outbox.runWhenDurable(() -> queries.sendRejection(rejection));
     } else {
       queries.sendRejection(rejection);
@@ -320,6 +320,7 @@ public final class JobAdmission {
     if (ownerId != null) {
       throw createReservedError(plan.getOutputUri(), ownerId);
     }
+    deduplicator.checkNotFinallyRefused(candidate.request());
     Map<String, String> jobIdsByAliasUri = listStagingAliases(candidate, plan);
     Map<String, String> overwritingJobIdsByOutputUri = listOverwrites();
     candidatePlans.put(candidate.request().getJobId(), plan);

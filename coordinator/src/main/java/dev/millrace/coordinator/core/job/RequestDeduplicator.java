@@ -36,15 +36,38 @@ record RequestDeduplicator(DurableState state, Outbox outbox) {
     return recorded != null && recorded.getIsApplied();
   }
 
-  /** Logs the first refusal of a submission. Returns whether it has a request ID. */
-  boolean recordRefusal(JobRequest request) {
+  /**
+   * Logs the first refusal of a submission, and the first final one. Returns whether it has a
+   * request ID.
+   */
+  boolean recordRefusal(JobRequest request, RejectionReason reason) {
     RequestTable.Key key = RequestTable.Key.forSubmission(request);
-    if (state.getRequests().findRequest(key) == null) {
+    RecordedRequest recorded = state.getRequests().findRequest(key);
+    boolean isFinal = request.getIsRefusalFinal() && reason != RejectionReason.UNAVAILABLE;
+    if (recorded == null) {
       recordRequest(
           key,
-          RecordedRequest.newBuilder().addAllRefusedTargets(RequestTable.listTargets(request)));
+          RecordedRequest.newBuilder()
+              .addAllRefusedTargets(RequestTable.listTargets(request))
+              .setIsFinallyRefused(isFinal));
+    } else if (isFinal && !recorded.getIsApplied() && !recorded.getIsFinallyRefused()) {
+      recordRequest(key, recorded.toBuilder().setIsFinallyRefused(true));
     }
     return !key.idempotencyKey().isEmpty();
+  }
+
+  /**
+   * Keeps a delayed duplicate from running after the cause of its refusal has passed. Call it after
+   * the other checks, so that a retry whose first refusal was lost still learns a lasting cause.
+   */
+  void checkNotFinallyRefused(JobRequest request) {
+    RecordedRequest recorded =
+        state.getRequests().findRequest(RequestTable.Key.forSubmission(request));
+    if (recorded != null && recorded.getIsFinallyRefused()) {
+      throw new RequestRejectedException(
+          RejectionReason.CONFLICT,
+          "An earlier delivery of the submission was refused, for a cause that has since passed; submit it again, with a new requestId");
+    }
   }
 
   /** Keeps a delayed duplicate of a refused submission from replacing a later job. */

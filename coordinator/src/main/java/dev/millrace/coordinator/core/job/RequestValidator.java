@@ -121,6 +121,7 @@ final class RequestValidator {
     return request.toBuilder()
         .clearName()
         .clearRequestId()
+        .clearIsRefusalFinal()
         .clearOverwrite()
         .clearUmask()
         .clearAllowEmptyInput()

@@ -130,6 +130,9 @@ public final class ModelJob {
           .setRack(hostRacks.apply(host));
     }
     stageNames.forEach(name -> plan.getPipelineBuilder().addStageNames(name));
+    if (!stageNames.isEmpty()) {
+      plan.getPipelineBuilder().putStageSettings("stage.name", stageNames.getFirst());
+    }
     return plan.build();
   }
 }
