@@ -1,7 +1,9 @@
 package dev.millrace.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.millrace.systemtests.client.Cli;
 import dev.millrace.systemtests.client.ClusterClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -65,5 +67,32 @@ class InstalledProgramChangeIT {
     assertThat(client.runCommand(command).stderr()).contains("has changed", "--overwrite");
     client.runCommand(command, "--overwrite").requireSuccess();
     assertThat(SharedCluster.readRows(output)).containsExactly("c1\t15");
+  }
+
+  @Test
+  void comparesAScriptThatOnlyTheWorkersHave(@TempDir Path directory) throws Exception {
+    assumeTrue(
+        new ProcessBuilder("sh", "-c", "unshare --map-root-user --mount true").start().waitFor()
+            == 0,
+        "no mount namespaces");
+    String script =
+        """
+        mkdir programs worker-programs && echo 'sed s/5/10/' > worker-programs/price.sh && echo 5 > input
+        trap '"$0" cluster stop --dir cluster --delete >&2' EXIT
+        "$0" cluster start --dir cluster --workers 0 >&2
+        unshare --mount sh -c 'mount --bind worker-programs programs && "$0" cluster start --dir cluster --workers 1' "$0" >&2
+        run=("$0" run --mapper "sh $PWD/programs/price.sh" --job-id price --cluster cluster --input input --output output)
+        "${run[@]}" >&2
+        "${run[@]}" --overwrite 2>&1
+        echo 'sed s/5/15/' > worker-programs/price.sh
+        "${run[@]}" 2>&1 || echo "exit code $?"
+        """;
+    ProcessBuilder builder = Cli.buildProcess().directory(directory.toFile());
+    builder
+        .command()
+        .addAll(0, List.of("unshare", "--map-root-user", "--mount", "bash", "-ec", script));
+
+    assertThat(Cli.runProcess(builder).requireSuccess().stdout())
+        .containsSubsequence("Reattached", "has changed", "exit code 2");
   }
 }

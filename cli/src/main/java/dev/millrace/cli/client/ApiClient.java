@@ -105,7 +105,10 @@ public final class ApiClient {
             call,
             response ->
                 response.status() == 200
-                    && !parseReply(response.body(), JobStatus.class).summary().state().isTerminal());
+                    && !parseReply(response.body(), JobStatus.class)
+                        .summary()
+                        .state()
+                        .isTerminal());
     return parseReply(reply, JobStatus.class);
   }
 

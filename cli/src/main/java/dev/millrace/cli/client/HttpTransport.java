@@ -120,7 +120,9 @@ final class HttpTransport {
       byte[] body = input == null ? new byte[0] : input.readAllBytes();
       // HttpURLConnection takes the end of the stream for the end of the headers.
       if (body.length < connection.getContentLengthLong()
-          || (status == HttpURLConnection.HTTP_OK && body.length == 0 && call.path().startsWith("/api/"))) {
+          || (status == HttpURLConnection.HTTP_OK
+              && body.length == 0
+              && call.path().startsWith("/api/"))) {
         throw new IOException("the connection closed in the middle of the response");
       }
       return new Response(status, body, connection.getHeaderField(ApiHeaders.LOG_STALLED) != null);

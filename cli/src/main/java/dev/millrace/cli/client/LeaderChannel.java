@@ -1,6 +1,5 @@
 package dev.millrace.cli.client;
 
-import java.util.function.Predicate;
 import dev.millrace.cli.client.HttpTransport.Call;
 import dev.millrace.cli.client.HttpTransport.Response;
 import dev.millrace.cli.support.CommandException;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Delivers idempotent requests to whichever coordinator leads, across restarts and failovers. */

@@ -54,6 +54,11 @@ record ClusterDirectory(Path path) {
     return getKeyDirectory().resolve(AccessTokens.ADMIN_TOKEN_FILE_NAME);
   }
 
+  /** Exists while every start has failed before a coordinator led, so that no job was accepted. */
+  Path getUnusedMarkerFile() {
+    return path.resolve("nodes").resolve("never-led");
+  }
+
   Path getStateDirectory() {
     return path.resolve("state");
   }

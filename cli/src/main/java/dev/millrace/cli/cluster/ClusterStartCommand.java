@@ -14,6 +14,7 @@ import dev.millrace.protocol.config.UserPaths;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -96,12 +97,18 @@ final class ClusterStartCommand implements Callable<Integer> {
               .skip(spec.workerCount())
               .toList());
       var cluster = new LocalCluster(directory, spec);
+      boolean isUnused =
+          Files.deleteIfExists(directory.getUnusedMarkerFile()) || !directory.exists();
       try {
         cluster.startDeadNodes();
         cluster.waitUntilReady();
       } catch (CommandException | UncheckedIOException e) {
         if (!wasStarted) {
           cluster.stopAllNodes();
+          if (isUnused && !cluster.hasSeenLeader()) {
+            Files.createDirectories(directory.getUnusedMarkerFile().getParent());
+            Files.createFile(directory.getUnusedMarkerFile());
+          }
         }
         throw e;
       }
@@ -122,6 +129,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     if (taskMemory != null) {
       settings.put(ConfigKeys.WORKER_TASK_MEMORY.name(), taskMemory);
     }
+    var _ = NodeConfig.of(settings); // Refuses a URI that would otherwise become a relative path.
     try {
       settings.computeIfPresent(
           ConfigKeys.STATE_URI.name(),

@@ -40,6 +40,7 @@ final class LocalCluster {
   private final LocalClusterSpec spec;
   private final Map<LocalNode, Process> startedProcesses = new HashMap<>();
   private final long startEpochMillis = System.currentTimeMillis();
+  private boolean hasSeenLeader;
 
   LocalCluster(ClusterDirectory directory, LocalClusterSpec spec) {
     this.directory = directory;
@@ -56,6 +57,9 @@ final class LocalCluster {
 
   /** Starts the coordinators if none runs, because only a leader can clean up active jobs. */
   void startCoordinatorsForCleanUp() throws IOException {
+    if (Files.exists(directory.getUnusedMarkerFile())) {
+      return;
+    }
     List<LocalNode> hdfsNodes = directory.listNodes(spec, NodeRole.NAMENODE, NodeRole.DATANODE);
     if (findProcesses(directory.listNodes(spec, NodeRole.COORDINATOR)).isEmpty()
         || findProcesses(hdfsNodes).size() < hdfsNodes.size()) {
@@ -71,7 +75,12 @@ final class LocalCluster {
   private ApiClient waitForLeader() throws IOException {
     var client = new ApiClient(directory.readAddress(), START_TIMEOUT);
     waitForStart("a coordinator to lead", () -> client.findLeader().isPresent());
+    hasSeenLeader = true;
     return client;
+  }
+
+  boolean hasSeenLeader() {
+    return hasSeenLeader;
   }
 
   /** Also starts HDFS, which holds their log. */

@@ -56,7 +56,8 @@ public final class DataOptions {
   /** Validates the options, and resolves relative paths against the working directory. */
   public JobDefinition defineJob(PreparedProgram program) {
     if (inputs.isEmpty() && namedInputs.isEmpty()) {
-      throw new CommandException(ExitCode.USAGE, "--input is required, or --named-input for a pipeline");
+      throw new CommandException(
+          ExitCode.USAGE, "--input is required, or --named-input for a pipeline");
     }
     OptionChecks.requireAtLeast("--reducers", reducerCount, 0);
     OptionChecks.requireAtLeast("--split-size", splitBytes, 1);

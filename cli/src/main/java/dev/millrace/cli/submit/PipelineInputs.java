@@ -58,7 +58,9 @@ record PipelineInputs(PreparedProgram program, List<String> uris) {
         throw new CommandException(
             ExitCode.USAGE,
             "the pipeline needs "
-                + (name.equals(PipelineGraph.DEFAULT_INPUT) ? "--input" : "--named-input " + name + "=URI"));
+                + (name.equals(PipelineGraph.DEFAULT_INPUT)
+                    ? "--input"
+                    : "--named-input " + name + "=URI"));
       }
     }
     for (String name : given) {

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import dev.millrace.coordinator.core.event.StorageResult.Difference;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.protocol.message.ProgramChecksums;
+import dev.millrace.protocol.message.ProgramQuery;
 import dev.millrace.protocol.security.Digests;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
@@ -15,8 +17,10 @@ import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import java.security.MessageDigest;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /** Compares storage with the record of a job whose submission has been repeated. */
 record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
@@ -48,7 +52,8 @@ record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
     return ByteString.copyFrom(digest.digest());
   }
 
-  Difference findDifference() throws StorageException {
+  Difference findDifference(Function<ProgramQuery, List<ProgramChecksums>> workers)
+      throws StorageException {
     StoragePath output =
         OutputPathChecker.resolveOutput(
             storage, StoragePath.parse(job.getSubmission().getRequest().getOutputUri()));
@@ -85,7 +90,15 @@ record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
       return Difference.INPUT_CHANGED;
     }
     Difference programDifference =
-        new ProgramComparator(storage).findDifference(job.getInstalledProgramsList());
+        new ProgramComparator(
+                storage,
+                paths ->
+                    workers.apply(
+                        ProgramQuery.newBuilder()
+                            .setUser(request.getUser())
+                            .addAllPaths(paths)
+                            .build()))
+            .findDifference(job.getInstalledProgramsList());
     return outputDifference == Difference.NONE || programDifference == Difference.PROGRAM_CHANGED
         ? programDifference
         : outputDifference;

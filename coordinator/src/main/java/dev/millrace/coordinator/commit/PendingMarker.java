@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.commit;
 
-import java.time.Instant;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.Storage;
@@ -8,6 +7,7 @@ import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.UUID;
 

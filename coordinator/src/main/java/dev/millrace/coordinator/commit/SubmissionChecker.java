@@ -130,8 +130,11 @@ final class SubmissionChecker {
     // were created in the same second have one identity, but their subdirectories do not.
     Optional<String> stateIdentity = stateStorage.findIdentity(stateDirectory);
     for (StoragePath path = output; !path.isRoot(); path = path.getParent()) {
-      if (stateIdentity.isPresent() && stateIdentity.equals(storage.findIdentity(path))
-          && stateStorage.findIdentity(stateDirectory.resolve("log")).equals(storage.findIdentity(path.resolve("log")))) {
+      if (stateIdentity.isPresent()
+          && stateIdentity.equals(storage.findIdentity(path))
+          && stateStorage
+              .findIdentity(stateDirectory.resolve("log"))
+              .equals(storage.findIdentity(path.resolve("log")))) {
         return true;
       }
     }

@@ -62,8 +62,7 @@ final class JobRoutes {
     policy.requireServedUser(request.caller());
     long waitMillis = getWaitMillis(request);
     JobRequest job =
-        SubmissionDecoder.decodeSubmission(
-            request.parseBody(JobSubmission.class), request.caller())
+        SubmissionDecoder.decodeSubmission(request.parseBody(JobSubmission.class), request.caller())
             .toBuilder()
             .setIsRefusalFinal(!request.getIdempotencyKey().isEmpty())
             .build();

@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.http;
 
-import java.util.regex.Pattern;
 import static dev.millrace.coordinator.http.ApiException.requireField;
 import static dev.millrace.coordinator.http.ApiException.requireRange;
 import static java.util.Objects.requireNonNullElse;
@@ -16,6 +15,7 @@ import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.protocol.message.Program;
 import dev.millrace.protocol.message.VerifyMode;
 import dev.millrace.protocol.security.Digests;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a submission to the protocol's form. The state machine validates the result. */

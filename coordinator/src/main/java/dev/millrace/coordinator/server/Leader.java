@@ -28,7 +28,6 @@ import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.security.SecureRandom;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -90,8 +89,11 @@ final class Leader implements AutoCloseable {
   private final LogPosition fence;
   private final PathProbes pathProbes;
 
-  /** For the event loop only. */
-  private final Map<Long, String> workerIdsByConnection = new HashMap<>();
+  /** Written by the event loop only. */
+  private final Map<Long, String> workerIdsByConnection = new ConcurrentHashMap<>();
+
+  private final ProgramQueries programQueries =
+      new ProgramQueries(connections, workerIdsByConnection.keySet());
 
   private volatile boolean hasUndrainedWorker;
   private volatile boolean hasJobWithoutWorker;
@@ -127,7 +129,12 @@ final class Leader implements AutoCloseable {
         new ArtifactServer(
             artifacts, this::runInBackground, sha256 -> events.add(new Event.ArtifactLost(sha256)));
     operations =
-        new StorageOperationRunner(storage, config.stateDirectory(), artifacts, new SecureRandom());
+        new StorageOperationRunner(
+            storage,
+            config.stateDirectory(),
+            artifacts,
+            new SecureRandom(),
+            programQueries::queryWorkers);
   }
 
   /**
@@ -346,6 +353,10 @@ final class Leader implements AutoCloseable {
 
   ArtifactServer getArtifactServer() {
     return artifactServer;
+  }
+
+  ProgramQueries getProgramQueries() {
+    return programQueries;
   }
 
   InventoryBudget getInventoryBudget() {

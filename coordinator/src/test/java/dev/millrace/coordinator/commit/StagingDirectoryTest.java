@@ -1,9 +1,5 @@
 package dev.millrace.coordinator.commit;
 
-import dev.millrace.storage.ListingScope;
-import dev.millrace.storage.Storage;
-import java.util.Optional;
-import java.lang.reflect.Proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,15 +13,19 @@ import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.protocol.message.StagedFile;
+import dev.millrace.storage.ListingScope;
+import dev.millrace.storage.Storage;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.FileStorage;
 import dev.millrace.storage.pipeline.PipelineGraph;
 import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

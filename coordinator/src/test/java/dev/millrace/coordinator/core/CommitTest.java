@@ -297,6 +297,25 @@ class CommitTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void aDeferredCancellationSurvivesARestart(boolean isCompacted) {
+    cluster.submitJob(job);
+    cluster.storageOverride = _ -> new StorageResult.Unavailable("safe mode");
+    cluster.restartCoordinator();
+    cluster.runFor(100);
+    assertThat(cluster.expectRejection(new Request.CancelJob(ADMINISTRATOR, "job")))
+        .isEqualTo(RejectionReason.CONFLICT);
+
+    if (isCompacted) {
+      cluster.compactLog();
+    }
+    cluster.restartCoordinator();
+    cluster.storageOverride = _ -> null;
+
+    assertThat(cluster.awaitEnd(job).summary().cancelled()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void cancelsARecoveredJobOnlyOnceStorageShowsThatItHasNotCommitted(boolean hasCommitted) {
     cluster.submitJob(job);
     cluster.storageOverride = _ -> new StorageResult.Unavailable("safe mode");

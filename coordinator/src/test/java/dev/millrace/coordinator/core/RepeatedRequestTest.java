@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core;
 
-import java.util.List;
 import static dev.millrace.coordinator.core.model.ModelCluster.ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.coordinator.core.view.TokenView;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.message.OverwriteMode;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

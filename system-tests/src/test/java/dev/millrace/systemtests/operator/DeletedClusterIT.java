@@ -34,6 +34,21 @@ class DeletedClusterIT {
   }
 
   @Test
+  void deletesAClusterThatNeverStartedForItsStateUri(@TempDir Path directory) {
+    Path cluster = directory.resolve("cluster");
+    assertThat(
+            Cli.runCommand(
+                    List.of("cluster", "start", "--dir", cluster, "--workers", 0),
+                    List.of("--set", "coordinator.state-uri=hdfs://:x/state"))
+                .stderr())
+        .contains("names no valid NameNode");
+
+    Cli.runCommand("cluster", "stop", "--delete", "--dir", cluster).requireSuccess();
+
+    assertThat(cluster).doesNotExist();
+  }
+
+  @Test
   void finishesTheDeletionOfAReplacedOutput(@TempDir Path directory) throws Exception {
     var cluster = new StartedCluster(directory.resolve("cluster"));
     try {

@@ -48,6 +48,33 @@ class WebUiPipelineIT extends WebUiTestBase {
       """;
 
   @Test
+  void fetchesNoAttemptsOfAJobWithTooManyTasks() throws Exception {
+    startBrowser();
+    try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
+      String url = cluster.startNodes("--workers", 0).at("/coordinators/0/url").asText();
+      Path input = Files.writeString(directory.resolve("input"), "a\n".repeat(50_001));
+      cluster
+          .runCommand(
+              List.of("run", "--mapper", "cat", "--split-size", 1, "--job-id", "large", "--detach"),
+              List.of("--input", input, "--output", directory.resolve("output")))
+          .requireSuccess();
+      browser.get(cluster.queryJson("ui").get("url").asText());
+      waitForText("large");
+
+      browser.get(url + "/#/jobs/large");
+      waitForText("Waiting for");
+
+      assertThat(
+              String.valueOf(
+                  browser.executeScript(
+                      "return performance.getEntriesByType('resource').map(entry => entry.name)")))
+          .contains("/large/report")
+          .doesNotContain("/large/attempts");
+      assertThat(readText("main")).contains("more than 100,000 tasks");
+    }
+  }
+
+  @Test
   void showsTheStateAndPartitionsOfEachStage() throws Exception {
     startBrowser();
     try (var cluster = new StartedCluster(directory.resolve("cluster"))) {

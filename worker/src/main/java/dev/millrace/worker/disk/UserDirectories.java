@@ -3,6 +3,8 @@ package dev.millrace.worker.disk;
 import dev.millrace.protocol.config.ConfigException;
 import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.storage.file.LocalTrees;
+import dev.millrace.storage.identity.FileImpersonation;
+import dev.millrace.storage.identity.Impersonation;
 import dev.millrace.storage.identity.OsAccount;
 import dev.millrace.storage.identity.ProcessPrivileges;
 import java.io.IOException;
@@ -47,6 +49,10 @@ public final class UserDirectories {
       requireSearchable(path);
     }
     return new UserDirectories(minUserId);
+  }
+
+  public Impersonation impersonateUser(String user) {
+    return new FileImpersonation(user, minUserId);
   }
 
   /** Opens an installed job's directory to {@code user}, and returns that user's account. */

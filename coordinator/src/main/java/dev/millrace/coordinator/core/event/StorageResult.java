@@ -42,7 +42,9 @@ public sealed interface StorageResult {
     INPUT_CHANGED,
     /** A program that the tasks used from their machines, instead of a shipped one, has changed. */
     PROGRAM_CHANGED,
-    /** Nothing is known to have changed, but the coordinator cannot check such a program. */
+    /** The coordinator cannot check such a program, and no worker has answered. */
+    PROGRAM_UNREACHABLE,
+    /** Nothing is known to have changed, but no node that has answered can check such a program. */
     PROGRAM_UNVERIFIABLE
   }
 

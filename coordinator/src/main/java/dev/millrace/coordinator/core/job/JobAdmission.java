@@ -161,7 +161,8 @@ public final class JobAdmission {
   /** A client repeats a request after UNAVAILABLE, so only a final refusal waits for the log. */
   private void refuseSubmission(long requestId, JobRequest request, RequestRejectedException e) {
     Command.Reject rejection = e.toCommand(requestId);
-    if (deduplicator.recordRefusal(request, rejection.reason()) && rejection.reason() != RejectionReason.UNAVAILABLE) {
+    if (deduplicator.recordRefusal(request, rejection.reason())
+        && rejection.reason() != RejectionReason.UNAVAILABLE) {
       outbox.runWhenDurable(() -> queries.sendRejection(rejection));
     } else {
       queries.sendRejection(rejection);

@@ -11,8 +11,10 @@ import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.JobMarker;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.protocol.log.CancellationDeferred;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.log.JobTotals;
+import dev.millrace.protocol.log.LogRecord;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -87,6 +89,7 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
     this.clock = clock;
     this.marker = marker;
     this.endListener = endListener;
+    deferredFailure = ledger.getDeferredCancellation();
     commit = new CommitSequence(ledger, history, storage, outbox, clock, this);
     verifier = new StagingVerifier(ledger, storage, clock, this::onStagingVerified);
   }
@@ -198,6 +201,12 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
    * delays.
    */
   void cancelJob(String message) {
+    if (verifier.mayHaveCommitted() && ledger.getDeferredCancellation() == null) {
+      outbox.appendRecord(
+          LogRecord.newBuilder()
+              .setCancellationDeferred(
+                  CancellationDeferred.newBuilder().setJob(ledger.getKey()).setMessage(message)));
+    }
     commit.cancelIfDelayed(message);
     failJob(message);
   }

@@ -77,7 +77,7 @@ public final class RequestHandler {
       case Request.Idempotent<?> keyed -> routeRequest(id, keyed.change(), keyed.idempotencyKey());
       case Request.SubmitJob(Caller caller, JobRequest job) -> admission.submitJob(id, caller, job);
       case Request.CancelJob(Caller caller, String jobId) -> {
-        // It never counts as applied, because a deferred cancellation is not in the log.
+        // It never counts as applied, because storage may have delayed or overruled it.
         bindToRun(new RequestTable.Key(caller.user(), "cancel", jobId, idempotencyKey));
         cancelJob(id, caller, jobId);
       }
@@ -178,6 +178,9 @@ public final class RequestHandler {
           " was recovered from the log, and is cancelled once storage shows that it has not committed";
       // Without an outage the check is about to end, so the client repeats its request.
       reason = driver.getStorageOutage() == null ? RejectionReason.UNAVAILABLE : reason;
+      var deferral = new Command.Reject(requestId, reason, "Job " + jobId + cause);
+      outbox.runWhenDurable(() -> queries.sendRejection(deferral));
+      return;
     }
     queries.sendRejection(new Command.Reject(requestId, reason, "Job " + jobId + cause));
   }

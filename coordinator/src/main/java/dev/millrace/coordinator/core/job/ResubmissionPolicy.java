@@ -84,6 +84,12 @@ final class ResubmissionPolicy {
         || (difference == Difference.OUTPUT_DELETED && !request.getRequestId().isEmpty())) {
       return Action.RUN_AGAIN;
     }
+    if (difference == Difference.PROGRAM_UNREACHABLE) {
+      throw new RequestRejectedException(
+          RejectionReason.UNAVAILABLE,
+          "Job ID %s has committed, but no worker has answered whether the programs that it used without shipping them have changed"
+              .formatted(request.getJobId()));
+    }
     if (difference == Difference.OUTPUT_UNREADABLE) {
       throw new RequestRejectedException(
           RejectionReason.UNAVAILABLE,

@@ -56,6 +56,9 @@ public final class DurableState {
           getJob(record.getTimesRecorded().getJob()).setTimes(record.getTimesRecorded().getTimes());
       case COMMIT_DECIDED ->
           getJob(record.getCommitDecided().getJob()).decideCommit(record.getCommitDecided());
+      case CANCELLATION_DEFERRED ->
+          getJob(record.getCancellationDeferred().getJob())
+              .setDeferredCancellation(record.getCancellationDeferred().getMessage());
       case JOB_ENDED -> endJob(record.getJobEnded());
       case STAGING_DELETED -> history.markStagingDeleted(record.getStagingDeleted().getJobId());
       case STAGING_TRACKED ->

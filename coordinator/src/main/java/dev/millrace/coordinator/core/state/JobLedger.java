@@ -1,6 +1,7 @@
 package dev.millrace.coordinator.core.state;
 
 import dev.millrace.protocol.log.AttemptSpent;
+import dev.millrace.protocol.log.CancellationDeferred;
 import dev.millrace.protocol.log.CommitDecided;
 import dev.millrace.protocol.log.InputFileSummary;
 import dev.millrace.protocol.log.JobPlan;
@@ -60,6 +61,7 @@ public final class JobLedger {
   private int commitRound;
   private int firstAttemptNumber;
   private @Nullable CommitDecided decision;
+  private @Nullable String deferredCancellation;
   private JobTimes times = JobTimes.getDefaultInstance();
 
   JobLedger(JobSubmitted submission) {
@@ -329,6 +331,15 @@ public final class JobLedger {
     this.times = times;
   }
 
+  /** Returns the message of a cancellation that waits for storage. */
+  public @Nullable String getDeferredCancellation() {
+    return deferredCancellation;
+  }
+
+  void setDeferredCancellation(String message) {
+    deferredCancellation = message;
+  }
+
   void setPriority(int priority) {
     this.priority = priority;
   }
@@ -383,6 +394,14 @@ public final class JobLedger {
       snapshot.addRecord(
           LogRecord.newBuilder()
               .setTimesRecorded(TimesRecorded.newBuilder().setJob(getKey()).setTimes(times)));
+    }
+    if (deferredCancellation != null) {
+      snapshot.addRecord(
+          LogRecord.newBuilder()
+              .setCancellationDeferred(
+                  CancellationDeferred.newBuilder()
+                      .setJob(getKey())
+                      .setMessage(deferredCancellation)));
     }
     if (decision != null) {
       snapshot.addRecord(LogRecord.newBuilder().setCommitDecided(decision));

@@ -105,10 +105,9 @@ export function createJobPage(jobId, caller) {
 
   async function refreshData(takeoverEpochMillis) {
     if (await isUnchanged()) return;
-    const [newReport, newAttempts] = await Promise.all(
-      ["report", "attempts"].map((name) => callApi(`${path}/${name}`)),
-    );
+    const newReport = await callApi(`${path}/report`);
     const job = newReport.status;
+    const newAttempts = sections.hasTooManyTasks(job) ? [] : await callApi(`${path}/attempts`);
     const isOwner = canActAsOwner(caller, job);
     logs = isOwner ? orderLogs(await callApi(`${path}/logs`), newAttempts) : null;
     [report, attempts] = [newReport, newAttempts];

@@ -84,8 +84,19 @@ function createSkewNotice(job, attempts) {
   );
 }
 
+/** An attempt takes about 250 bytes of a reply that each refresh fetches whole. */
+const MAX_TIMELINE_TASK_COUNT = 100_000;
+
+export function hasTooManyTasks(job) {
+  return job.maps.total + job.reduces.total > MAX_TIMELINE_TASK_COUNT;
+}
+
 /** Says what the timeline lacks, because only the leader's memory holds it. */
 export function createTimelineNotice(job, attempts, takeoverEpochMillis) {
+  if (hasTooManyTasks(job)) {
+    const cause = `The job has more than ${formatCount(MAX_TIMELINE_TASK_COUNT)} tasks.`;
+    return createNotice("neutral", "No timeline", cause);
+  }
   if (takeoverEpochMillis > job.submitEpochMillis) {
     const loss =
       job.endEpochMillis && job.endEpochMillis < takeoverEpochMillis
