@@ -9,8 +9,8 @@ pipeline, gets one call at its end, which records a hidden failure in a file and
 that does not parse. The parser accepted all 1,072 shell scripts of a Debian machine and of the test cases, and bash printed each of the 1,210
 inserted calls as a command of its own.
 
-Bash also discards the status of `<(command)`, `>(command)` and of the jobs that a plain `wait` awaits. Each of those, and each stage of its last
-pipeline, runs under an EXIT trap that records a failure before the pipe closes. Status 1 is accepted from `grep`, `diff` and tests, and any status once
+Bash also discards the status of `<(command)`, `>(command)` and of the jobs that a plain `wait` awaits. A substitution, and each stage of
+the last pipeline of either, runs under an EXIT trap that records a failure before the pipe closes. A plain `wait` first waits for each job by its ID. Status 1 is accepted from `grep`, `diff` and tests, and any status once
 the reader has left.
 
 **Rejected.**
@@ -21,6 +21,9 @@ the reader has left.
 - DEBUG, RETURN and EXIT traps were the first fix. Bash runs none in an `if` or a loop that is a stage, they
   [could not tell which subshell was last](bug-streaming-earlier-subshell-fails.md), they showed in `set -x` and `set -a`, and a loop that calls a
   function for each of 30,000 lines took 27 s instead of 2 s.
+- Enclosing a whole job in that trap's subshell gave `awk ... | sort >totals & wait` an empty stdin, and it committed no rows. A model checking the fix
+  found that (background-pipeline-loses-stdin), that the word `jobs` in a path turned the check off (word-jobs-disables-substitution-check), and that the
+  subshell held stdout for a `>(...)` that had released it (redirected-substitution-holds-stdout). None was released.
 - A check after the substitution's last command is skipped by `set -e`, and bash 5.2 reports a syntax error for it after a here-document.
 
 **Test.** `CommandRunnerTest.failureEarlyInANestedPipelineFails`, `nestedPipelineKeepsItsMeaning`, `failureEarlyInAPipelineInsideAConditionalStageFails`,

@@ -373,7 +373,15 @@ class PythonSemanticsTest extends LocalRunFixture {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"REFUND", "Kinds.SALE", "TAGS['left']", "RIGHT", "SLOTTED", "get_shipped()"})
+      strings = {
+        "REFUND",
+        "Kinds.SALE",
+        "TAGS['left']",
+        "RIGHT",
+        "SLOTTED",
+        "get_shipped()",
+        "SPACE.rates[248]"
+      })
   void constantWithoutEqualityKeepsItsIdentity(String constant) throws IOException {
     Path job =
         writeFile(
@@ -387,6 +395,9 @@ class PythonSemanticsTest extends LocalRunFixture {
                 SALE = object()
             REFUND, OTHER = object(), object()
             TAGS, RIGHT, SLOTTED = {"left": Tag("left")}, Tag("right"), Slotted()
+            import abc, decimal, types
+            class Rate(Tag, abc.ABC): pass
+            SPACE = types.SimpleNamespace(rates=[Rate(decimal.Decimal(index)) for index in range(249)])
             def get_shipped():
                 import shipped
                 return shipped.MISSING
@@ -399,6 +410,31 @@ class PythonSemanticsTest extends LocalRunFixture {
                 .formatted(constant));
     assertThat(computeParts(job, "--file", writeFile("shipped.py", "MISSING = object()\n")))
         .containsExactly("x\t2\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"total.clicks, true", "vars(total)[\"clicks\"], false"})
+  void constantThatReduceModifiesIsCopiedOrFailsTheJob(String target, boolean isCopied)
+      throws IOException {
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            class Count:
+                def __init__(self, clicks): self.clicks = clicks
+            ONE = Count(1)
+            def map(line): return [(line, ONE)] * 10
+            def reduce(key, values):
+                total, *others = values
+                for other in others: %s += other.clicks
+                return total.clicks
+            """
+                .formatted(target));
+    if (isCopied) {
+      assertThat(computeParts(job)).containsExactly("x\t10\n");
+    } else {
+      assertThat(captureError(1, job)).contains("job.ONE was received as a value and modified");
+    }
   }
 
   @Test

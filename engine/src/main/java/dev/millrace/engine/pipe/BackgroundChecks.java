@@ -2,28 +2,39 @@ package dev.millrace.engine.pipe;
 
 import dev.millrace.engine.pipe.ShellSyntax.Body;
 import dev.millrace.engine.pipe.ShellSyntax.Command;
+import dev.millrace.engine.pipe.ShellSyntax.Job;
+import dev.millrace.engine.pipe.ShellSyntax.Substitution;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Checks the statuses that bash discards: those of process substitutions, and of the background
- * jobs that a plain {@code wait} awaits. Each passes its status to supervisor.sh's {@code
- * millrace_record} before it releases its pipes.
+ * Passes the statuses that bash discards to supervisor.sh's {@code millrace_record}: those of
+ * process substitutions, and of the background jobs that a plain {@code wait} awaits. A job is
+ * never enclosed as a whole, because its form decides whether it inherits stdin.
  */
+@SuppressWarnings("InlineFormatString") // The constants have their own documentation.
 final class BackgroundChecks {
   /** Opens two subshells. The trap runs also under {@code set -e}, and replaces no other trap. */
-  @SuppressWarnings("InlineFormatString") // The constant has its own documentation.
   private static final String CHECK =
       "( { trap '{ millrace_record $? %d || :; } 2>/dev/null' EXIT; } 2>/dev/null; ( ";
 
-  /** Such a command reads the statuses itself, or signals a process that a check would replace. */
-  private static final Pattern PROCESS_CONTROL =
-      Pattern.compile("\\$\\{?!|\\b(p?kill|killall|jobs|disown)\\b");
+  /** Follows the ampersand of a job, and lists it for {@code millrace_wait}. */
+  private static final String REGISTRATION =
+      " { millrace_jobs=\"${millrace_jobs-} ${BASHPID-}:$!:%d\"; } 2>/dev/null; ";
+
+  private static final Pattern QUOTED_TEXT =
+      Pattern.compile("(?s)\\\\.|'[^']*+'|(\"(?:[^\"\\\\]|\\\\.)*+\")");
+  private static final Pattern LAST_PROCESS_ID = Pattern.compile("\\$!|\\$\\{!\\}");
+
+  /** Such a command ends a job on purpose, or reads its status itself. */
+  private static final String JOB_CONTROL =
+      "(?s)((trap|xargs|builtin|command) .*\\b|\\S*/)?(p?kill|killall|disown)(\\W.*)?|wait (?!-n$).*";
 
   /** A command without an error message, such as {@code cat optional.tsv}, is meant to fail. */
   private static final Pattern DISCARDED_ERRORS = Pattern.compile("(2|&)> */dev/null|2>&-");
 
-  private static final Pattern INHERITED_INPUT = Pattern.compile("<& *0");
+  private static final Pattern REDIRECTED_OUTPUT = Pattern.compile("(?<![2-9>])>(?!\\()");
 
   private final String text;
   private final ShellSyntax syntax;
@@ -36,25 +47,61 @@ final class BackgroundChecks {
 
   /** Returns {@code command} with the checks; unchanged if it needs none. */
   static String insertChecks(String command) {
-    if (PROCESS_CONTROL.matcher(command).find()) {
-      return command;
+    String expandedText =
+        QUOTED_TEXT
+            .matcher(command)
+            .replaceAll(
+                match -> match.group(1) == null ? "" : Matcher.quoteReplacement(match.group()));
+    if (LAST_PROCESS_ID.matcher(expandedText).find()) {
+      return command; // It reads the statuses itself, or signals a process that a check would hide.
     }
     return ShellSyntax.parseCommand(command)
         .map(
             syntax -> {
               var checks = new BackgroundChecks(command, syntax);
-              syntax.getBackgroundBodies().forEach(checks::checkBody);
+              checks.checkJobs();
+              syntax.getSubstitutions().forEach(checks::checkSubstitution);
               return checks.insertions.applyTo(command);
             })
         .orElse(command);
   }
 
-  private void checkBody(Body body) {
-    // A substitution of only a redirection, <(< file), copies the file.
-    if (!body.lastPipelines().isEmpty()
-        && !(body.isSimpleCommand("") && text.startsWith("<", body.start()))) {
+  private void checkJobs() {
+    List<Command> waits =
+        syntax.getSimpleCommands().stream()
+            .filter(command -> command.words().equals(List.of("wait")))
+            .toList();
+    if (waits.isEmpty() || syntax.runsCommand(0, text.length(), JOB_CONTROL)) {
+      return;
+    }
+    for (Command wait : waits) {
+      insertions.insertPrefix(wait.start(), "{ { millrace_wait || :; } 2>/dev/null; ");
+      insertions.insertText(wait.end(), "; }");
+    }
+    syntax.getAwaitedJobs().forEach(job -> checkStages(job.body()));
+    for (Job job : syntax.getJobs()) {
+      Body body = job.body();
+      if (!body.lastPipelines().isEmpty() && !discardsErrors(body.start(), body.end())) {
+        int maxSuccessStatus = syntax.hasPredicate(body.start(), body.end()) ? 1 : 0;
+        insertions.insertPrefix(job.end(), REGISTRATION.formatted(maxSuccessStatus));
+      }
+    }
+  }
+
+  private void checkSubstitution(Substitution substitution) {
+    Body body = substitution.body();
+    if (body.lastPipelines().isEmpty()) {
+      return;
+    }
+    String unquoted = QUOTED_TEXT.matcher(text.substring(body.start(), body.end())).replaceAll("");
+    // Nothing awaits a consumer that has released stdout, and <(< file) copies the file.
+    if (!(substitution.isConsumer() && REDIRECTED_OUTPUT.matcher(unquoted).find())
+        && !(body.isSimpleCommand("") && unquoted.startsWith("<"))) {
       checkStages(body);
-      insertCheck(body.start(), body.end());
+      // In a subshell, wait would not know the jobs.
+      if (!syntax.runsCommand(body.start(), body.end(), "wait( .*)?")) {
+        insertCheck(body.start(), body.end());
+      }
     }
   }
 
@@ -71,13 +118,13 @@ final class BackgroundChecks {
   }
 
   private void insertCheck(int start, int end) {
-    String command = text.substring(start, end);
-    if (!DISCARDED_ERRORS.matcher(command).find()) {
-      // Bash gives a background job no stdin unless it redirects it.
-      String input = INHERITED_INPUT.matcher(command).find() ? " <&0" : "";
-      int maxSuccessStatus = syntax.hasPredicate(start, end) ? 1 : 0;
-      insertions.insertPrefix(start, CHECK.formatted(maxSuccessStatus));
-      insertions.insertText(end, " ) )" + input);
+    if (!discardsErrors(start, end)) {
+      insertions.insertPrefix(start, CHECK.formatted(syntax.hasPredicate(start, end) ? 1 : 0));
+      insertions.insertText(end, " ) )");
     }
+  }
+
+  private boolean discardsErrors(int start, int end) {
+    return DISCARDED_ERRORS.matcher(text).region(start, end).find();
   }
 }

@@ -83,7 +83,8 @@ final class PipelineChecks {
       insertions.insertPrefix(stage.start(), "{ ");
       insertions.insertText(
           stage.end(),
-          STAGE_END.formatted(syntax.isDrainedPredicate(stage) ? "[ \"$1\" = 1 ] || " : ""));
+          STAGE_END.formatted(
+              syntax.isDrainedPredicate(stage) ? "[ \"$1\" = 1 ] || [ \"$1\" = 123 ] || " : ""));
     }
   }
 

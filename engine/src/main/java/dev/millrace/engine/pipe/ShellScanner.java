@@ -17,7 +17,7 @@ final class ShellScanner {
 
   /** Consumes the commands of a substitution, up to its closing parenthesis. */
   interface SubstitutionParser {
-    void parseCommands(boolean isProcessSubstitution) throws ParseException;
+    void parseCommands() throws ParseException;
   }
 
   private final String text;
@@ -103,7 +103,7 @@ final class ShellScanner {
     offset = start;
     while (offset < text.length()) {
       if (skipText("<(") || skipText(">(")) {
-        substitutionParser.parseCommands(true);
+        substitutionParser.parseCommands();
       } else if (offset > start
           && "=?*+@!".indexOf(text.charAt(offset - 1)) >= 0
           && skipText("(")) {
@@ -128,7 +128,7 @@ final class ShellScanner {
       skipPast(')');
       skipPast(')');
     } else if (skipText("$(")) {
-      substitutionParser.parseCommands(false);
+      substitutionParser.parseCommands();
     } else if (skipText("${")) {
       skipPast('}');
     } else if (skipText("\"")) {

@@ -3,11 +3,9 @@ package dev.millrace.engine.pipe;
 import java.text.ParseException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -71,6 +69,18 @@ final class ShellSyntax {
     }
   }
 
+  /** A background job, whose ampersand precedes the offset {@code end}. */
+  record Job(Body body, int end) {}
+
+  /** {@code <(...)}, or {@code >(...)} if {@code isConsumer}. */
+  record Substitution(Body body, boolean isConsumer) {}
+
+  private record Range(int start, int end) {
+    boolean containsOffset(int offset) {
+      return offset >= start && offset < end;
+    }
+  }
+
   private final String text;
   private final ShellScanner scanner;
   private final List<Command> simpleCommands = new ArrayList<>();
@@ -79,11 +89,13 @@ final class ShellSyntax {
   private final List<Command> drainedGroups = new ArrayList<>();
   private final List<Command> drainedStages = new ArrayList<>();
   private final List<Integer> testOffsets = new ArrayList<>();
-  private final List<Body> backgroundBodies = new ArrayList<>();
+  private final List<Substitution> substitutions = new ArrayList<>();
+  private final List<Job> jobs = new ArrayList<>();
+  private final List<Job> awaitedJobs = new ArrayList<>();
   private final Body body;
 
   /** The background jobs of the enclosing group, subshell or substitution since its last wait. */
-  private List<Body> runningJobs = new ArrayList<>();
+  private List<Job> runningJobs = new ArrayList<>();
 
   private ShellSyntax(String text) throws ParseException {
     this.text = text;
@@ -120,29 +132,49 @@ final class ShellSyntax {
         : definitionsByName.getOrDefault(ShellWords.removeQuotes(name), List.of());
   }
 
-  /** Returns the process substitutions and the jobs that a plain wait awaits, inner ones first. */
-  List<Body> getBackgroundBodies() {
-    return backgroundBodies;
+  /** Lists inner ones first. */
+  List<Substitution> getSubstitutions() {
+    return substitutions;
+  }
+
+  List<Job> getJobs() {
+    return jobs;
+  }
+
+  /** Returns the jobs that a plain {@code wait} follows in the same shell. */
+  List<Job> getAwaitedJobs() {
+    return awaitedJobs;
   }
 
   /** Returns whether status 1 of the commands between two offsets may be an answer. */
   boolean hasPredicate(int start, int end) {
-    return hasPredicate(start, end, new HashSet<>());
+    return listReachedRanges(start, end).stream()
+            .anyMatch(range -> testOffsets.stream().anyMatch(range::containsOffset))
+        || runsCommand(start, end, PREDICATE);
   }
 
-  private boolean hasPredicate(int start, int end, Set<Integer> visitedStarts) {
-    return testOffsets.stream().anyMatch(offset -> offset >= start && offset < end)
-        || simpleCommands.stream()
-            .filter(command -> command.start() >= start && command.end() <= end)
-            .anyMatch(
-                command ->
-                    matchesWords(List.of(command), PREDICATE)
-                        || listDefinitions(command).stream()
-                            .anyMatch(
-                                function ->
-                                    visitedStarts.add(function.start())
-                                        && hasPredicate(
-                                            function.start(), function.end(), visitedStarts)));
+  /** Returns whether a command between two offsets, or in a function that they call, matches. */
+  boolean runsCommand(int start, int end, String wordsPattern) {
+    return listReachedRanges(start, end).stream()
+        .flatMap(this::findCommands)
+        .anyMatch(command -> matchesWords(List.of(command), wordsPattern));
+  }
+
+  private List<Range> listReachedRanges(int start, int end) {
+    List<Range> ranges = new ArrayList<>(List.of(new Range(start, end)));
+    for (int index = 0; index < ranges.size(); index++) {
+      findCommands(ranges.get(index))
+          .flatMap(command -> listDefinitions(command).stream())
+          .map(function -> new Range(function.start(), function.end()))
+          .distinct()
+          .filter(range -> !ranges.contains(range))
+          .forEach(ranges::add);
+    }
+    return ranges;
+  }
+
+  private Stream<Command> findCommands(Range range) {
+    return simpleCommands.stream().filter(command -> range.containsOffset(command.start()));
   }
 
   /** Returns whether {@code stage} stands for the whole pipeline before a final drain. */
@@ -165,18 +197,22 @@ final class ShellSyntax {
     return Pattern.compile("(" + alternatives + ")" + WORD_END);
   }
 
-  private void parseSubstitution(boolean isProcessSubstitution) throws ParseException {
+  private void parseSubstitution() throws ParseException {
+    char operator = text.charAt(scanner.getOffset() - 2);
     Body list = parseGroup(CLOSING_PARENTHESIS);
-    if (isProcessSubstitution) {
-      backgroundBodies.add(list);
+    if (operator != '$') {
+      substitutions.add(new Substitution(list, operator == '>'));
     }
   }
 
-  /** Parses a list that may run in another shell than the background jobs around it. */
+  /** Parses a list that may run in another shell. Braces leave their jobs to an outer wait. */
   private Body parseGroup(Pattern terminator) throws ParseException {
-    List<Body> outerJobs = runningJobs;
+    List<Job> outerJobs = runningJobs;
     runningJobs = new ArrayList<>();
     Body list = parseList(terminator);
+    if (terminator.equals(GROUP_END)) {
+      outerJobs.addAll(runningJobs);
+    }
     runningJobs = outerJobs;
     return list;
   }
@@ -198,7 +234,8 @@ final class ShellSyntax {
       }
       last = next;
       if (scanner.readToken(SEPARATOR).equals("&")) {
-        runningJobs.add(last);
+        jobs.add(new Job(last, scanner.getOffset()));
+        runningJobs.add(jobs.getLast());
         last = new Body(List.of(), last.end(), last.end());
       }
     }
@@ -287,7 +324,7 @@ final class ShellSyntax {
       throw new ParseException("expected a command", start);
     }
     if (words.equals(List.of("wait"))) {
-      backgroundBodies.addAll(runningJobs);
+      awaitedJobs.addAll(runningJobs);
       runningJobs.clear();
     }
     simpleCommands.add(new Command(start, scanner.getOffset(), words, List.of(), false));

@@ -42,12 +42,29 @@ fi
 
 # BackgroundChecks calls this with the status of a process substitution or background job, and the
 # highest status that is no failure. PipedProcess looks for the file when the output is complete.
-if [[ $1 == *millrace_record* ]]; then
+# xargs reports the status 1 of its command as 123.
+if [[ $1 == *millrace_record* || $1 == *millrace_wait* ]]; then
   eval 'millrace_record() {
-    (( $1 <= $2 || $1 == 141 )) || { [[ -p /dev/stdout ]] && read -t 0 <&1; } ||
+    (( $1 <= $2 || $1 == 141 || ($1 == 123 && $2) )) ||
+      { [[ -p /dev/stdout ]] && read -t 0 <&1; } ||
       : >>'"$quoted_prefix"'.background || kill -KILL 0
   }'
-  export -f millrace_record
+  # Precedes a plain wait. Each job is its shell, its process and that highest status.
+  millrace_wait() {
+    local IFS=" :" millrace_status
+    set -- ${millrace_jobs-}
+    millrace_jobs=
+    while (( $# >= 3 )); do
+      if [[ $1 == "$BASHPID" ]]; then
+        wait "$2"
+        millrace_status=$?
+        # A trap interrupts the wait for a job that is still running.
+        { (( millrace_status > 128 )) && kill -0 "$2"; } || millrace_record "$millrace_status" "$3"
+      fi
+      shift 3
+    done
+  }
+  export -f millrace_record millrace_wait
 fi
 
 set -m

@@ -8,11 +8,8 @@ import io
 import pickle
 import re
 
-from millrace_sentinels import Sentinels
+from millrace_sentinels import PICKLE_PROTOCOL, SENTINELS
 
-# Fixed, so that the shuffled bytes do not depend on the interpreter's default. Earlier protocols
-# drop the fold of a datetime.
-PICKLE_PROTOCOL = 4
 _ISO_DATE_TYPE = type(datetime.date.min.isocalendar())
 PICKLING_ERRORS = AttributeError, pickle.PicklingError, RecursionError, TypeError
 _EMPTY_SET, _FROZENSET, _STACK_GLOBAL = pickle.EMPTY_SET + pickle.FROZENSET + pickle.STACK_GLOBAL
@@ -22,7 +19,6 @@ _IDENTITY_HASHED_OPCODES = re.compile(
     b"%b|%b[\x7f\xff]\xf8" % (pickle.STACK_GLOBAL, pickle.BINFLOAT)
 )
 _VALUE_HASHED_TYPES = {str, int, bytes, bool, datetime.date}
-SENTINELS = Sentinels(PICKLE_PROTOCOL)
 
 
 def pickle_value(value):

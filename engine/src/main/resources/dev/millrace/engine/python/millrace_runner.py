@@ -32,7 +32,8 @@ from millrace_csv import FileLayout
 from millrace_frames import PendingFrames, ScratchFileError
 from millrace_loader import check_declarations, load_module
 from millrace_modules import InstalledModules
-from millrace_pickle import PICKLING_ERRORS, SENTINELS, pickle_key, pickle_value
+from millrace_pickle import PICKLING_ERRORS, pickle_key, pickle_value
+from millrace_sentinels import SENTINELS
 
 FRAME_HEADER = struct.Struct("<cI")
 RECORD_BOUNDS = struct.Struct("<II")
@@ -174,6 +175,10 @@ class Task:
             self.copy_groups()
         else:
             self.reduce_groups(function, phase)
+            try:
+                SENTINELS.check_constants()
+            except Exception as error:
+                raise TaskFailure(f"{phase} failed") from error
         self.flush_output()
         self.commit_counts()
         self.write_counters()
