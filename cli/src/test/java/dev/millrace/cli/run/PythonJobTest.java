@@ -249,6 +249,27 @@ class PythonJobTest extends LocalRunFixture {
         .contains("map failed in", "cannot convert");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aFaultThatEndsSkipsNoRecord(int reducerCount) throws IOException {
+    writeInput("a", "x\ny\n");
+    Path marker = input.resolve("_fault-has-ended");
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            import subprocess
+            def map(line):
+                subprocess.run("test -e $0 || { touch $0; exit 1; }", shell=True, check=True)
+                yield line, 1
+            def reduce(key, values):
+                yield sum(values)
+            """
+                .replace("$0", marker.toString()));
+    assertThat(captureError(1, job, "--reducers", reducerCount, "--max-bad-records=9"))
+        .contains("a second run of split 0");
+  }
+
   @Test
   void aChildProcessThatFailsOnAFullScratchDiskIsNoBadRecord() throws IOException {
     writeInput("a", "x\n");

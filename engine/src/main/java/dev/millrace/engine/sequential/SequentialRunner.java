@@ -60,6 +60,7 @@ public final class SequentialRunner implements Closeable {
   private long inputRecordCount;
   private long outputRecordCount;
   private long badRecordCount;
+  private long skippedDigest;
   private JobSettings settings = new JobSettings(Map.of());
   private @Nullable Storage storage;
 
@@ -119,6 +120,11 @@ public final class SequentialRunner implements Closeable {
         inputRecordCount, outputRecordCount, badRecordCount, inputTally.getSkippedLines());
   }
 
+  /** Returns the digest of the records for which user code threw in the latest task, or 0. */
+  long getSkippedDigest() {
+    return skippedDigest;
+  }
+
   /** Fails the job if its input lacks a column. Requires that every split has been mapped. */
   public void checkColumnsFound() {
     inputTally.checkColumnsFound();
@@ -154,6 +160,7 @@ public final class SequentialRunner implements Closeable {
     finishedTasks.addTask(context);
     inputRecordCount += context.getInputRecordCount();
     badRecordCount += context.getBadRecords().getCount();
+    skippedDigest = context.getBadRecords().getDigest();
     LocalTrees.deleteTree(context.getScratchDirectory());
   }
 

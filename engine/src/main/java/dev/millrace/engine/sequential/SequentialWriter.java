@@ -11,6 +11,7 @@ import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.RowShape;
 import dev.millrace.engine.program.StageSettings;
 import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.storage.ContentVerifier;
 import dev.millrace.storage.FileChecksum;
 import dev.millrace.storage.InputSplit;
@@ -19,8 +20,10 @@ import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.file.LocalTrees;
 import dev.millrace.storage.pipeline.StageLayout;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -71,13 +74,12 @@ public final class SequentialWriter {
   }
 
   public Outcome runJob(JobProgram program, long maxBadRecords) throws IOException {
-    storage.createDirectories(directories.parts());
-    storage.createDirectories(directories.badRecords());
-    try (var runner =
-        new SequentialRunner(program, tasks.reducerCount(), maxBadRecords, scratchDirectory)) {
-      runner.applySettings(settings, storage);
+    try (SequentialRunner runner = createRunner(program, maxBadRecords)) {
       for (int splitIndex = 0; splitIndex < tasks.splits().size(); splitIndex++) {
         mapSplit(runner, splitIndex);
+        if (runner.getSkippedDigest() != 0) {
+          confirmSkippedRecords(program, maxBadRecords, splitIndex, runner.getSkippedDigest());
+        }
       }
       runner.checkColumnsFound();
       for (int partitionIndex = 0; partitionIndex < tasks.reducerCount(); partitionIndex++) {
@@ -120,6 +122,43 @@ public final class SequentialWriter {
       }
     }
     return listing.computeDigest();
+  }
+
+  private SequentialRunner createRunner(JobProgram program, long maxBadRecords)
+      throws StorageException {
+    storage.createDirectories(directories.parts());
+    storage.createDirectories(directories.badRecords());
+    var runner =
+        new SequentialRunner(program, tasks.reducerCount(), maxBadRecords, scratchDirectory);
+    runner.applySettings(settings, storage);
+    return runner;
+  }
+
+  /**
+   * A fault of the machine can make {@code map} throw for valid records, so the split is mapped
+   * again. The output's format decides which rows are valid, so that run writes files too.
+   */
+  private void confirmSkippedRecords(
+      JobProgram program, long maxBadRecords, int splitIndex, long expectedDigest)
+      throws IOException {
+    StoragePath discarded = directories.badRecords().resolve("confirmation");
+    Path scratch = Files.createDirectory(scratchDirectory.resolve("confirmation"));
+    var writer =
+        new SequentialWriter(
+            storage, settings, tasks, new Directories(discarded, discarded), scratch);
+    try (SequentialRunner runner = writer.createRunner(program, maxBadRecords)) {
+      writer.mapSplit(runner, splitIndex);
+      if (runner.getSkippedDigest() != expectedDigest) {
+        throw new TaskFailure(
+            TaskFailure.Kind.RESOURCE_ERROR,
+            "map did not throw for the same records in a second run of split "
+                + splitIndex
+                + ", so it is nondeterministic or the machine had a fault",
+            null);
+      }
+    }
+    storage.deleteRecursively(discarded);
+    LocalTrees.deleteTree(scratch);
   }
 
   private void mapSplit(SequentialRunner runner, int splitIndex) throws IOException {
