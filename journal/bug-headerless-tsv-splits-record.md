@@ -15,3 +15,14 @@ Found by a model testing formats.
 | Only if no whole row is enclosed | 3 of those word counts |
 
 Neither is needed for any of 6,000 tables that Python's `csv` wrote with addresses, notes and stack traces: no record of those is split now.
+
+## Why the bytes are ambiguous
+
+Both of these programs were run, and wrote the same file, `"a\t1\nb"\t2\nc\t3\n`:
+
+| Writer | Records |
+|---|---|
+| A Millrace word count of `"a b" b" c c c`, with default options | Three: `"a` with 1, `b"` with 2, `c` with 3 |
+| Python's `csv` with tabs | Two: `a\t1\nb` with 2, `c` with 3 |
+
+No rule on the bytes reads both correctly. A refusal also stops the first, which is our default output and the input of many second jobs. The second needs a value whose own lines are whole rows of its table, so the reader takes the first.

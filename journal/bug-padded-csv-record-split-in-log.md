@@ -9,3 +9,15 @@ Found by a model testing formats.
 - **Test.** `AmbiguousLinesTest.laterCsvRecordThatResemblesProseNeedsAnOption`, `strayQuoteShowsThatQuotesAreDataAtAnySplitSize` and `quotedLineBreakNeedsAnOptionWithAnyUndetectedDelimiter`.
 - **Cost.** A text whose only quotes are such quotations needs `--input-format text`; 1 more of the 8,000 files is refused. A split with such a record also reads the file up to its first stray quote, and guessed CSV without a header takes one more search for quotes; not timed.
 - **Open.** Such a record is still split if the file has a stray quote or a line of TSV, or if several words start it. Refusing the first kind refused those log4j files, and the last [ordinary prose](bug-prose-with-wrapped-quotation-is-refused.md). Python's `csv` also splits a record with a space before its quote. Expected to fail: `AmbiguousLinesTest.paddedCsvRecordAfterAStrayQuoteNeedsAnOption`.
+
+## Why the bytes are ambiguous
+
+Python's `csv` gives both readings of `27" tv\nview, 12, "first\nlast"\n`:
+
+| Reader | Records after `27" tv` |
+|---|---|
+| With default options, as RFC 4180 has it, and any reader of lines | Two: `view, 12, "first` and `last"` |
+| With `skipinitialspace` | One, with the fields `view`, `12` and `first\nlast` |
+
+The first is a log in which a quoted message has two lines, or prose that wraps a quotation. The second needs a file that is not CSV in its first rows, has a stray quote and pads its quoted fields, so no single CSV writer wrote it.
+No rule on the bytes reads both correctly, and a refusal also stops the logs and the prose, so the reader takes the first.

@@ -9,3 +9,15 @@ Found by a model testing formats.
 - **Test.** `AmbiguousLinesTest.strayQuotesDoNotJoinTheLinesOfALog`, `strayQuotesAroundOneWholeLineOfALogNeedAnOption`, `quotedDelimiterProvesTheQuotingWithoutAHeader` and `linesUnlikeTheRowsOfATableArePartOfAField`.
 - **Cost.** Real CSV without a suffix needs `--input-format csv` if a field looks like rows: 6 of 593 generated tables with commas and no header. One more search of each record outside indexed blocks; not timed.
 - **Open.** A log without leading timestamps has the bytes of that ordinary CSV, so it is still joined if the closing line lacks fields and at most one row lies between the quotes. Expected to fail: `AmbiguousLinesTest.strayQuotesInALogWithoutTimestampsNeedAnOption`.
+
+## Why the bytes are ambiguous
+
+Both of these programs were run, and wrote the same file, `INFO,ok\nWARN,"summer\nINFO,ok\nsize 27"\n`:
+
+| Writer | Records after the first |
+|---|---|
+| Python's `logging` with the format `%(levelname)s,%(message)s`, for the messages `"summer` and `ok\nsize 27"` | Three lines |
+| Python's `csv`, for the row `WARN`, `summer\nINFO,ok\nsize 27` | One |
+
+No rule on the bytes reads both correctly. A refusal also stops every CSV table of that width with a note whose middle line has a comma, as in an address.
+The log needs two unrelated quotes at the edges of fields, and a last line that is no log entry, so the reader takes the second.

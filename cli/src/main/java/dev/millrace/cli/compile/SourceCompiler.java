@@ -1,6 +1,7 @@
 package dev.millrace.cli.compile;
 
 import com.sun.source.util.JavacTask;
+import dev.millrace.engine.bytecode.GenericWrite;
 import dev.millrace.api.Job;
 import dev.millrace.cli.support.Distribution;
 import dev.millrace.engine.bytecode.OwnClasses;
@@ -146,7 +147,13 @@ final class SourceCompiler {
         diagnostics = new StringWriter();
         var task = (JavacTask) compiler.getTask(diagnostics, collector, null, OPTIONS, null, files);
         task.addTaskListener(new TextComparisonCheck(task));
+        var writeCollector = new GenericWriteCollector(task);
+        task.addTaskListener(writeCollector);
         if (task.call()) {
+          for (GenericWrite write : writeCollector.listWrites()) {
+            collector.classFiles.computeIfAbsent(GenericWrite.JAR_ENTRY, _ -> new ByteArrayOutputStream())
+                .writeBytes(write.formatLine().getBytes(StandardCharsets.UTF_8));
+          }
           collector.classFiles.put(OwnClasses.SOURCE_JAR_MARKER, new ByteArrayOutputStream());
           return writeJar(collector.classFiles);
         }

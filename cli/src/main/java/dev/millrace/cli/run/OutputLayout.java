@@ -9,7 +9,6 @@ import dev.millrace.cli.support.ExitCode;
 import dev.millrace.coordinator.http.api.JobSubmission;
 import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.OutputCalls;
-import dev.millrace.engine.bytecode.OwnClasses;
 import dev.millrace.engine.format.output.BackfillFormatCheck;
 import dev.millrace.engine.format.output.OutputOptions;
 import dev.millrace.engine.javajob.JobClass;
@@ -182,7 +181,7 @@ final class OutputLayout {
         checkStage(
             stage,
             JobClass.inspect(loader.loadClass(className)),
-            OutputCalls.listCalls(classes, OwnClasses.forJar(jar, className), className));
+            OutputCalls.listCalls(jar, classes, className));
       }
     } catch (ClassNotFoundException | TypeNotPresentException | LinkageError e) {
       throw new IllegalArgumentException("cannot load a class of the job: " + e, e);

@@ -95,7 +95,7 @@ final class CallSites {
 
   /** A call or a method reference. {@code operands} starts with the receiver, if there is one. */
   record Call(
-      MemberRefEntry method, List<Operand> operands, boolean isMethodReference, String location) {
+      MemberRefEntry method, List<Operand> operands, boolean isMethodReference, String location, String className, int lineNumber) {
     String getQualifiedName() {
       return method.owner().asInternalName() + "." + method.name();
     }
@@ -118,6 +118,7 @@ final class CallSites {
   /** From the last stack map frame and the stores since, by slot. */
   private final Map<Integer, Operand> inferredLocals = new HashMap<>();
 
+  private String className = "";
   private String methodName = "";
   private int lineNumber;
 
@@ -137,7 +138,8 @@ final class CallSites {
   }
 
   private void visitCode(ReachableCode.Method caller, CodeModel code) {
-    methodName = caller.owner().replace('/', '.') + "." + caller.model().methodName();
+    className = caller.owner().replace('/', '.');
+    methodName = className + "." + caller.model().methodName();
     lineNumber = 0;
     stack.clear();
     declaredLocals.clear();
@@ -301,7 +303,7 @@ final class CallSites {
 
   private Call addCall(MemberRefEntry method, List<Operand> operands, boolean isMethodReference) {
     String location = methodName + (lineNumber > 0 ? ", line " + lineNumber : "");
-    calls.add(new Call(method, operands, isMethodReference, location));
+    calls.add(new Call(method, operands, isMethodReference, location, className, lineNumber));
     return calls.getLast();
   }
 

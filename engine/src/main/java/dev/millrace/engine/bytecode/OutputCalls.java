@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,11 +18,30 @@ public final class OutputCalls {
 
   /** Returns the argument types of each call in the job's own code. An unknown type is Object. */
   public static List<List<ClassDesc>> listCalls(
-      JarClasses classes, OwnClasses ownClasses, String jobName) {
-    return CallSites.listCalls(classes, ownClasses, jobName).stream()
+      Path jar, JarClasses classes, String jobName) throws IOException {
+    List<GenericWrite> genericWrites = GenericWrite.readAll(jar);
+    return CallSites.listCalls(classes, OwnClasses.forJar(jar, jobName), jobName).stream()
         .filter(call -> call.getQualifiedName().equals("dev/millrace/api/Output.write"))
-        .map(OutputCalls::listArgumentTypes)
+        .map(call -> restoreErasedTypes(call, genericWrites))
         .toList();
+  }
+
+  /** Keeps the erased types if calls of different types share the line. */
+  private static List<ClassDesc> restoreErasedTypes(
+      CallSites.Call call, List<GenericWrite> genericWrites) {
+    List<ClassDesc> erasedTypes = listArgumentTypes(call);
+    if (call.isMethodReference() || !call.method().type().stringValue().startsWith("(Ljava/lang/Object;")) {
+      return erasedTypes;
+    }
+    List<List<ClassDesc>> candidates =
+        genericWrites.stream()
+            .filter(write -> write.className().equals(call.className()))
+            .filter(write -> write.firstLine() <= call.lineNumber() && call.lineNumber() <= write.lastLine())
+            .filter(write -> write.argumentTypes().size() == erasedTypes.size())
+            .map(GenericWrite::argumentTypes)
+            .distinct()
+            .toList();
+    return candidates.size() == 1 ? candidates.getFirst() : erasedTypes;
   }
 
   private static List<ClassDesc> listArgumentTypes(CallSites.Call call) {

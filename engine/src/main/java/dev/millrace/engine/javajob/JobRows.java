@@ -3,7 +3,6 @@ package dev.millrace.engine.javajob;
 import dev.millrace.api.Text;
 import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.OutputCalls;
-import dev.millrace.engine.bytecode.OwnClasses;
 import dev.millrace.engine.codec.ColumnFormatter;
 import dev.millrace.engine.codec.DataType;
 import dev.millrace.engine.codec.EncodedColumn;
@@ -59,7 +58,7 @@ public final class JobRows {
     String className = job.getJavaClass().getName();
     JarClasses classes = JarClasses.readJar(jar, name -> !name.startsWith("META-INF/"));
     return new JobRows(
-        job, OutputCalls.listCalls(classes, OwnClasses.forJar(jar, className), className));
+        job, OutputCalls.listCalls(jar, classes, className));
   }
 
   /** Returns the columns of the first write, if they are known. All rows must have the same. */

@@ -22,6 +22,7 @@ public final class ColumnNames {
   private final List<String> names;
 
   private final boolean isTopLevel;
+  private final NullDirectory nullDirectory;
 
   /** Creates the stored column of a field. */
   public interface ColumnFactory {
@@ -33,11 +34,12 @@ public final class ColumnNames {
    *
    * @param isTopLevel whether the file's {@code COLUMN=VALUE} directories supply further columns
    */
-  public ColumnNames(StoragePath file, List<String> names, boolean isTopLevel) {
+  public ColumnNames(StoragePath file, List<String> names, boolean isTopLevel, NullDirectory nullDirectory) {
     this.file = file;
     this.names = List.copyOf(names);
 
     this.isTopLevel = isTopLevel;
+    this.nullDirectory = nullDirectory;
   }
 
   /** Returns the form in which names are compared. */
@@ -70,14 +72,14 @@ public final class ColumnNames {
   }
 
   /** Returns the column that the innermost matching directory above {@code file} supplies. */
-  public static Optional<BatchColumn> findDirectoryColumn(StoragePath file, Field field) {
+  public static Optional<BatchColumn> findDirectoryColumn(StoragePath file, Field field, NullDirectory nullDirectory) throws SchemaException {
     String normalizedName = normalizeName(field.name());
     String[] segments = file.toString().split("/", -1);
     for (int index = segments.length - 2; index >= 0; index--) {
       String[] parts = segments[index].split("=", 2);
       if (parts.length == 2
           && normalizeName(PartitionValues.unescape(parts[0])).equals(normalizedName)) {
-        String value = isDuckDbNull(parts[1], file, field) ? null : HiveNames.parseValue(parts[1]);
+        String value = isDuckDbNull(parts, file, field, nullDirectory) ? null : HiveNames.parseValue(parts[1]);
         var column =
             new ConstantColumn(
                 field.name(), value == null ? null : Text.of(value), BatchColumn.Presence.PRESENT);
@@ -90,13 +92,21 @@ public final class ColumnNames {
     return Optional.empty();
   }
 
-  /**
-   * DuckDB before 1.5 writes a null as COLUMN=NULL, and Spark and Hive write the text so. Only the
-   * name of the file shows its writer.
-   */
-  private static boolean isDuckDbNull(String escapedValue, StoragePath file, Field field) {
+  private static boolean isDuckDbNull(
+      String[] nameAndValue, StoragePath file, Field field, NullDirectory nullDirectory)
+      throws SchemaException {
+    if (!nameAndValue[1].equals("NULL")) {
+      return false;
+    }
     boolean holdsText = field.kind() == Field.Kind.TEXT || field.kind() == Field.Kind.ANY;
-    return escapedValue.equals("NULL") && (!holdsText || file.getName().startsWith("data_"));
+    if (holdsText && nullDirectory == NullDirectory.AMBIGUOUS) {
+      throw new SchemaException(
+          file.toString(),
+          ("the directory %1$s=NULL is a null if DuckDB before 1.5 wrote it, and otherwise the text NULL;"
+                  + " rename it to %1$s=__HIVE_DEFAULT_PARTITION__ for a null, or to %1$s=%%4EULL for the text")
+              .formatted(nameAndValue[0]));
+    }
+    return !holdsText || nullDirectory == NullDirectory.NULL;
   }
 
   /**
@@ -134,7 +144,7 @@ public final class ColumnNames {
 
   private BatchColumn createAbsentColumn(
       Field field, BiFunction<Field, BatchColumn, BatchColumn> textParser) throws SchemaException {
-    Optional<BatchColumn> column = isTopLevel ? findDirectoryColumn(file, field) : Optional.empty();
+    Optional<BatchColumn> column = isTopLevel ? findDirectoryColumn(file, field, nullDirectory) : Optional.empty();
     if (column.isEmpty() && !field.isOptional()) {
       int listedCount = Math.min(names.size(), MAX_LISTED_NAME_COUNT);
       throw new SchemaException(

@@ -1,5 +1,6 @@
 package dev.millrace.engine.format.parquet;
 
+import dev.millrace.engine.table.NullDirectory;
 import dev.millrace.engine.format.parquet.GroupColumn.Shape;
 import dev.millrace.engine.format.text.JsonColumn;
 import dev.millrace.engine.table.BatchColumn;
@@ -21,15 +22,17 @@ final class ColumnBinder {
 
   private final StoragePath path;
   private final WriterCalendar calendar;
+  private final NullDirectory nullDirectory;
   private final Function<SchemaNode, LeafReader> readerFactory;
   private final TreeMap<Integer, LeafReader> readersByLeafIndex = new TreeMap<>();
   private final List<GroupColumn> groups = new ArrayList<>();
   private final List<SchemaNode> mapEntries = new ArrayList<>();
 
   ColumnBinder(
-      StoragePath path, WriterCalendar calendar, Function<SchemaNode, LeafReader> readerFactory) {
+      StoragePath path, WriterCalendar calendar, NullDirectory nullDirectory, Function<SchemaNode, LeafReader> readerFactory) {
     this.path = path;
     this.calendar = calendar;
+    this.nullDirectory = nullDirectory;
     this.readerFactory = readerFactory;
   }
 
@@ -41,7 +44,7 @@ final class ColumnBinder {
         && fields.stream().map(Field::name).allMatch(ENTRY_NAMES::contains)) {
       names = ENTRY_NAMES;
     }
-    return new ColumnNames(path, names, group.path.isEmpty())
+    return new ColumnNames(path, names, group.path.isEmpty(), nullDirectory)
         .bindColumns(
             fields,
             (field, index) -> bindMember(field, group.children.get(index)),

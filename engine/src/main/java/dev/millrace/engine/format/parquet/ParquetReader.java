@@ -1,5 +1,6 @@
 package dev.millrace.engine.format.parquet;
 
+import dev.millrace.engine.table.NullDirectory;
 import dev.millrace.engine.input.RangeSource;
 import dev.millrace.engine.table.Projection;
 import dev.millrace.engine.table.RowBatch;
@@ -70,6 +71,7 @@ public final class ParquetReader implements RangeSource<RowBatch> {
         new ColumnBinder(
             path,
             WriterCalendar.fromMetadata(metadata),
+            NullDirectory.forParquet(metadata.getCreated_by()),
             leaf ->
                 new LeafReader(
                     leaf, new ChunkReader(file, decompressor), !projection.mayRetainViews()));

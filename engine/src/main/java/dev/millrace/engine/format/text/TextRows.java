@@ -2,6 +2,7 @@ package dev.millrace.engine.format.text;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.millrace.engine.table.NullDirectory;
 import dev.millrace.engine.input.RangeSource;
 import dev.millrace.engine.program.Syntax;
 import dev.millrace.engine.program.TextLayout;
@@ -14,6 +15,7 @@ import dev.millrace.engine.table.RowBatch;
 import dev.millrace.engine.table.SchemaException;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -95,18 +97,15 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
       throws SchemaException {
     if (layout.syntax() == Syntax.JSON) {
       JsonNames names = layout.jsonNames();
-      List<JsonColumn> columns =
-          fields.stream()
-              .map(
-                  field ->
-                      new JsonColumn(
-                          field,
-                          field.isOptional() && names.presentFields().containsKey(field.name())
-                              ? null
-                              : ColumnNames.findDirectoryColumn(file, field).orElse(null),
-                          names.getNested(field.name()),
-                          file.toString()))
-              .toList();
+      List<JsonColumn> columns = new ArrayList<>();
+      for (Field field : fields) {
+        // DuckDB before 1.5 cannot partition JSON.
+        BatchColumn directory =
+            field.isOptional() && names.presentFields().containsKey(field.name())
+                ? null
+                : ColumnNames.findDirectoryColumn(file, field, NullDirectory.TEXT).orElse(null);
+        columns.add(new JsonColumn(field, directory, names.getNested(field.name()), file.toString()));
+      }
       return new RecordColumn(
           columns, new JsonMembers(columns, names.shadowedNames(), file.toString()));
     }
@@ -115,7 +114,7 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
     return new RecordColumn(
         header == null
             ? List.of()
-            : new ColumnNames(file, header.names(), true)
+            : new ColumnNames(file, header.names(), true, NullDirectory.forCsv(file))
                 .bindColumns(
                     fields,
                     (field, index) -> CellColumn.bindField(field, this, index, header),

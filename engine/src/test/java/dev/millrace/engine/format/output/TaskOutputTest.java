@@ -393,6 +393,17 @@ final class TaskOutputTest {
   }
 
   @Test
+  void duckDbReadsALateQuotedFieldWithOrWithoutOptions() throws Exception {
+    var options = new OutputOptions(OutputFormat.CSV, OutputCompression.NONE, true, List.of("day"));
+    String input = "1\tplain\n2\tplain\n".repeat(5000) + "2\tz, \"Inc\"\n";
+    Path output = runJob(WriteDatedTexts.class, 0, options, input);
+    for (String quoting : List.of("", ", quote = '\"', escape = '\"'")) {
+      assertThat(queryRows("SELECT max(text) FROM read_csv('%s/*/*.csv'%s)".formatted(output, quoting)))
+          .containsExactly("z, \"Inc\"");
+    }
+  }
+
+  @Test
   void textRowsBecomeTextColumns() throws IOException {
     var json = new ByteArrayOutputStream();
     var sink =

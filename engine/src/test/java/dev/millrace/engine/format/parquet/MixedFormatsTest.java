@@ -1,5 +1,6 @@
 package dev.millrace.engine.format.parquet;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -165,6 +167,30 @@ final class MixedFormatsTest {
           createTester(job, expression).addInputFile("b.csv", toCsv(number)).setMaxBadRecords(2);
       assertThat(tester.runJob().getRows())
           .isEqualTo(expected == null ? List.of() : List.of(expected, expected));
+    }
+  }
+
+  record PartitionedRow(Optional<String> country) {}
+
+  static class PrintCountries implements Mapper<PartitionedRow, String, Void> {
+    @Override
+    public void map(PartitionedRow row, Emitter<String, Void> output) {
+      output.emit(row.country().stream().toList().toString(), null);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"v0.10., ''", "v1.4.3, ''", "v1.5.1, NULL", "v1.10., NULL", "v2.0.0, NULL"})
+  void footerShowsWhetherDuckDbWroteANullDirectoryForText(String version, String expected)
+      throws Exception {
+    byte[] file =
+        new String(writeParquet("1"), ISO_8859_1)
+            .replaceFirst("(DuckDB version ).{6}", "$1" + version)
+            .getBytes(ISO_8859_1);
+    for (String name : List.of("data_0.parquet", "orders_0.parquet")) {
+      JobTester tester =
+          new JobTester(PrintCountries.class).addInputFile("country=NULL/" + name, file);
+      assertThat(tester.runJob().getRows()).containsExactly("[" + expected + "]");
     }
   }
 

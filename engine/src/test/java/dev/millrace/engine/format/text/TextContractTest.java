@@ -8,7 +8,6 @@ import dev.millrace.api.Emitter;
 import dev.millrace.api.Mapper;
 import dev.millrace.engine.program.InputOption;
 import dev.millrace.engine.testing.JobTester;
-import dev.millrace.testsupport.ExpectedFailure;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -521,22 +520,26 @@ class TextContractTest {
   }
 
   @Test
-  void nullDirectoryOfDuckDbIsANull() {
-    assertThat(readRows(PrintSearches.class, "country=NULL/data_0.csv", "query\na"))
-        .containsExactly("[a, empty]");
+  void nullDirectoryIsANullUnlessItIsReadAsText() {
     assertThat(readRows(PrintSearches.class, "country=NULL/part-00000.csv", "query\na"))
+        .containsExactly("[a, [NULL]]");
+    assertThat(readRows(PrintSearches.class, "country=NULL/data_0.json", "{\"query\":\"a\"}"))
         .containsExactly("[a, [NULL]]");
     assertThat(readRows(PrintDocuments.class, "id=NULL/a.json", "{\"@timestamp\":4}"))
         .containsExactly("[empty, 4]");
   }
 
   @Test
-  @ExpectedFailure(bug = "duckdb-null-partition-is-text", message = "[a, empty]")
-  void nullDirectoryBesideHivesSpellingIsText() {
+  void nullDirectoryAboveCsvOfDuckDbMustBeRenamed() {
+    assertThatThrownBy(
+            createTester(PrintSearches.class, "country=NULL/data_0.csv", "query\na")::runJob)
+        .hasMessageContainingAll("country=__HIVE_DEFAULT_PARTITION__", "country=%4EULL");
     JobTester tester =
-        createTester(PrintSearches.class, "country=NULL/data_0.csv", "query\na")
-            .addInputFile("country=__HIVE_DEFAULT_PARTITION__/data_0.csv", "query\nb");
-    assertThat(tester.runJob().getRows()).containsExactlyInAnyOrder("[a, [NULL]]", "[b, empty]");
+        createTester(PrintSearches.class, "country=%4EULL/data_0.csv", "query\na")
+            .addInputFile("country=__HIVE_DEFAULT_PARTITION__/data_0.csv", "query\nb")
+            .addInputFile("country=NULL/data_0.csv", "query,country\nc,");
+    assertThat(tester.runJob().getRows())
+        .containsExactlyInAnyOrder("[a, [NULL]]", "[b, empty]", "[c, empty]");
   }
 
   @Test
