@@ -4,8 +4,10 @@ Found by a model testing the fixes of formats.
 
 - **How it showed.** With `--header`, a job that maps lines read 3 records of `key`, `c1|unknown`, `c2|5`, `c3|7` and `c4|9`. Without the numbers it was refused. 0.3.0 does the same.
 - **Cause.** The rows are split at any delimiter, so the name is narrower than they are, and the first row looks like a header above numbers. A title above a table has the same bytes, so only the writer can decide.
-- **Fix.** TSV now quotes the only name of a text column, as CSV did. A word in quotes is the header above a row that starts without one, since a writer that quotes such a title also quotes its header. Below a name of several words, the writer quotes the values with delimiters.
+- **Fix.** TSV now quotes the only name of a text column, as CSV did. A word in quotes that starts in lower case is the header above a row that starts without one, since a writer that quotes such a title also quotes its header. Below any other name, the writer quotes the values with delimiters.
   An unquoted name in lower case, as in stored outputs, needs `--header-line` and no longer loses a row.
 - **Rejected.** Quoting all such values would change them for `cut` and for jobs that read TSV by index. Quoting the name only if a value needs it gives concatenated parts two spellings of the header, of which the second is read as a record; TSV had that bug for nulls and empty text.
+- **Failed attempt.** Taking any quoted word for the header mapped the real header below the title `"Report"` as a record. A model testing this fix found that, as the case quoted-title-makes-header-a-record.
+  The rule now holds only for bytes that Millrace writes: a name in lower case, LF line ends, and no bare tab or, in CSV, comma. `AmbiguousLinesTest.quotedTitleThatMillraceNeverWritesIsSkipped` shows it.
 - **Test.** `OutputColumnsTest.onlyColumnWithDelimitersIsReadBackByAJobThatMapsLines` and `partsOfOneOptionalColumnHaveOneHeader`; `AmbiguousLinesTest.onlyColumnMayHoldDelimiters`, `unquotedNameDirectlyAboveDelimitersNeedsAnOption` and `titleUnlikeTheNameOfAnOnlyColumnIsSkipped`.
 - **Cost.** The first line of such a TSV output changes. A title of one word in lower case, directly above a table, needs `--header-line` in a job that maps lines, except with tabs or with commas in declared CSV.

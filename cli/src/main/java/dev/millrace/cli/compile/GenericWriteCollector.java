@@ -58,7 +58,9 @@ final class GenericWriteCollector extends TreePathScanner<@Nullable Void, @Nulla
   public @Nullable Void visitMethodInvocation(MethodInvocationTree call, @Nullable Void unused) {
     if (trees.getElement(getCurrentPath()) instanceof ExecutableElement method
         && method.getSimpleName().contentEquals("write")
-        && Objects.requireNonNull(method.getEnclosingElement()).toString().equals(Output.class.getName())) {
+        && Objects.requireNonNull(method.getEnclosingElement())
+            .toString()
+            .equals(Output.class.getName())) {
       addWrite(call);
     }
     return super.visitMethodInvocation(call, null);
@@ -67,7 +69,8 @@ final class GenericWriteCollector extends TreePathScanner<@Nullable Void, @Nulla
   private void addWrite(MethodInvocationTree call) {
     List<TreePath> arguments =
         call.getArguments().stream().map(tree -> new TreePath(getCurrentPath(), tree)).toList();
-    hasErasedArgument |= arguments.stream().map(trees::getElement).anyMatch(GenericWriteCollector::hasGenericType);
+    hasErasedArgument |=
+        arguments.stream().map(trees::getElement).anyMatch(GenericWriteCollector::hasGenericType);
     TreePath enclosingClass = getCurrentPath();
     while (!(enclosingClass.getLeaf() instanceof ClassTree)) {
       enclosingClass = Objects.requireNonNull(enclosingClass.getParentPath());

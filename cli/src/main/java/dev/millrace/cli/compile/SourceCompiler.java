@@ -1,9 +1,9 @@
 package dev.millrace.cli.compile;
 
 import com.sun.source.util.JavacTask;
-import dev.millrace.engine.bytecode.GenericWrite;
 import dev.millrace.api.Job;
 import dev.millrace.cli.support.Distribution;
+import dev.millrace.engine.bytecode.GenericWrite;
 import dev.millrace.engine.bytecode.OwnClasses;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -151,7 +151,9 @@ final class SourceCompiler {
         task.addTaskListener(writeCollector);
         if (task.call()) {
           for (GenericWrite write : writeCollector.listWrites()) {
-            collector.classFiles.computeIfAbsent(GenericWrite.JAR_ENTRY, _ -> new ByteArrayOutputStream())
+            collector
+                .classFiles
+                .computeIfAbsent(GenericWrite.JAR_ENTRY, _ -> new ByteArrayOutputStream())
                 .writeBytes(write.formatLine().getBytes(StandardCharsets.UTF_8));
           }
           collector.classFiles.put(OwnClasses.SOURCE_JAR_MARKER, new ByteArrayOutputStream());

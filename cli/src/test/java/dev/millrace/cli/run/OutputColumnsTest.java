@@ -184,7 +184,7 @@ class OutputColumnsTest extends LocalRunFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"tsv, key", "csv, key", "tsv, User Agent", "csv, User Agent"})
+  @CsvSource({"tsv, key", "csv, key", "tsv, User Agent", "csv, User Agent", "tsv, Agent"})
   void onlyColumnWithDelimitersIsReadBackByAJobThatMapsLines(String format, String name)
       throws IOException {
     List<String> values = List.of("c1|unknown", "c2|5", "c3|7", "c4|9", "27\" tv|1", "a, b; c");
@@ -200,6 +200,13 @@ class OutputColumnsTest extends LocalRunFixture {
         format.equals("tsv") && name.equals("key") ? "line" : "*context.parse_csv(line).values()";
     Path job = writeFile("job.py", "def map(line, context): yield (" + field + ",), None\n");
     assertThat(computeParts(job, "--header", "--reducers=0").getFirst().lines()).isEqualTo(values);
+  }
+
+  @Test
+  void tabInTheOnlyColumnOfCsvIsQuoted() throws IOException {
+    writeInput("a.json", "{\"key\":\"a\\tb\"}");
+    assertThat(computeParts(writeCopyJob("String key"), "--output-format=csv", "--output-header"))
+        .containsExactly("\"key\"\n\"a\tb\"\n");
   }
 
   @Test
@@ -224,7 +231,6 @@ class OutputColumnsTest extends LocalRunFixture {
   }
 
   @Test
-  @ExpectedFailure(bug = "empty-parquet-output-has-other-schema", message = "key,value")
   void reducerWithoutRowsWritesTheColumnsOfAGenericCall() throws IOException {
     writeInput("a", "\n");
     Path job = writeReducer("output.write(values.iterator().next())");

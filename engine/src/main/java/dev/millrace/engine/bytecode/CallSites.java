@@ -95,7 +95,12 @@ final class CallSites {
 
   /** A call or a method reference. {@code operands} starts with the receiver, if there is one. */
   record Call(
-      MemberRefEntry method, List<Operand> operands, boolean isMethodReference, String location, String className, int lineNumber) {
+      MemberRefEntry method,
+      List<Operand> operands,
+      boolean isMethodReference,
+      String location,
+      String className,
+      int lineNumber) {
     String getQualifiedName() {
       return method.owner().asInternalName() + "." + method.name();
     }

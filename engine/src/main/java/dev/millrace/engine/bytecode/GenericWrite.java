@@ -35,7 +35,10 @@ public record GenericWrite(
         return List.of();
       }
       try (InputStream content = zip.getInputStream(entry)) {
-        return new String(content.readAllBytes(), UTF_8).lines().map(GenericWrite::parseLine).toList();
+        return new String(content.readAllBytes(), UTF_8)
+            .lines()
+            .map(GenericWrite::parseLine)
+            .toList();
       }
     }
   }

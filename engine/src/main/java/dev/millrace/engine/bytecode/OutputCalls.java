@@ -2,10 +2,10 @@ package dev.millrace.engine.bytecode;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.io.IOException;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,8 +17,8 @@ public final class OutputCalls {
   private OutputCalls() {}
 
   /** Returns the argument types of each call in the job's own code. An unknown type is Object. */
-  public static List<List<ClassDesc>> listCalls(
-      Path jar, JarClasses classes, String jobName) throws IOException {
+  public static List<List<ClassDesc>> listCalls(Path jar, JarClasses classes, String jobName)
+      throws IOException {
     List<GenericWrite> genericWrites = GenericWrite.readAll(jar);
     return CallSites.listCalls(classes, OwnClasses.forJar(jar, jobName), jobName).stream()
         .filter(call -> call.getQualifiedName().equals("dev/millrace/api/Output.write"))
@@ -30,13 +30,16 @@ public final class OutputCalls {
   private static List<ClassDesc> restoreErasedTypes(
       CallSites.Call call, List<GenericWrite> genericWrites) {
     List<ClassDesc> erasedTypes = listArgumentTypes(call);
-    if (call.isMethodReference() || !call.method().type().stringValue().startsWith("(Ljava/lang/Object;")) {
+    if (call.isMethodReference()
+        || !call.method().type().stringValue().startsWith("(Ljava/lang/Object;")) {
       return erasedTypes;
     }
     List<List<ClassDesc>> candidates =
         genericWrites.stream()
             .filter(write -> write.className().equals(call.className()))
-            .filter(write -> write.firstLine() <= call.lineNumber() && call.lineNumber() <= write.lastLine())
+            .filter(
+                write ->
+                    write.firstLine() <= call.lineNumber() && call.lineNumber() <= write.lastLine())
             .filter(write -> write.argumentTypes().size() == erasedTypes.size())
             .map(GenericWrite::argumentTypes)
             .distinct()

@@ -57,8 +57,7 @@ public final class JobRows {
     }
     String className = job.getJavaClass().getName();
     JarClasses classes = JarClasses.readJar(jar, name -> !name.startsWith("META-INF/"));
-    return new JobRows(
-        job, OutputCalls.listCalls(jar, classes, className));
+    return new JobRows(job, OutputCalls.listCalls(jar, classes, className));
   }
 
   /** Returns the columns of the first write, if they are known. All rows must have the same. */

@@ -34,7 +34,8 @@ public final class ColumnNames {
    *
    * @param isTopLevel whether the file's {@code COLUMN=VALUE} directories supply further columns
    */
-  public ColumnNames(StoragePath file, List<String> names, boolean isTopLevel, NullDirectory nullDirectory) {
+  public ColumnNames(
+      StoragePath file, List<String> names, boolean isTopLevel, NullDirectory nullDirectory) {
     this.file = file;
     this.names = List.copyOf(names);
 
@@ -72,14 +73,16 @@ public final class ColumnNames {
   }
 
   /** Returns the column that the innermost matching directory above {@code file} supplies. */
-  public static Optional<BatchColumn> findDirectoryColumn(StoragePath file, Field field, NullDirectory nullDirectory) throws SchemaException {
+  public static Optional<BatchColumn> findDirectoryColumn(
+      StoragePath file, Field field, NullDirectory nullDirectory) throws SchemaException {
     String normalizedName = normalizeName(field.name());
     String[] segments = file.toString().split("/", -1);
     for (int index = segments.length - 2; index >= 0; index--) {
       String[] parts = segments[index].split("=", 2);
       if (parts.length == 2
           && normalizeName(PartitionValues.unescape(parts[0])).equals(normalizedName)) {
-        String value = isDuckDbNull(parts, file, field, nullDirectory) ? null : HiveNames.parseValue(parts[1]);
+        String value =
+            isDuckDbNull(parts, file, field, nullDirectory) ? null : HiveNames.parseValue(parts[1]);
         var column =
             new ConstantColumn(
                 field.name(), value == null ? null : Text.of(value), BatchColumn.Presence.PRESENT);
@@ -144,7 +147,8 @@ public final class ColumnNames {
 
   private BatchColumn createAbsentColumn(
       Field field, BiFunction<Field, BatchColumn, BatchColumn> textParser) throws SchemaException {
-    Optional<BatchColumn> column = isTopLevel ? findDirectoryColumn(file, field, nullDirectory) : Optional.empty();
+    Optional<BatchColumn> column =
+        isTopLevel ? findDirectoryColumn(file, field, nullDirectory) : Optional.empty();
     if (column.isEmpty() && !field.isOptional()) {
       int listedCount = Math.min(names.size(), MAX_LISTED_NAME_COUNT);
       throw new SchemaException(

@@ -32,6 +32,7 @@ final class QuotingWriter implements RowWriter {
   private final RowSink file;
   private final boolean isCsv;
   private final List<String> names;
+  private final boolean hasLowerCaseName;
   private final PartitionStore store;
   private @Nullable Partition heldLines;
   private @Nullable HeaderPattern header;
@@ -42,9 +43,6 @@ final class QuotingWriter implements RowWriter {
 
   /** Whether a field or a name has needed quotes so far. */
   private boolean isFileQuoted;
-
-  /** Whether a reader could take the only name for a title above rows with these delimiters. */
-  private boolean quotesOtherDelimiters;
 
   private boolean hasAmbiguousEscapes;
   private long heldRowCount;
@@ -59,6 +57,7 @@ final class QuotingWriter implements RowWriter {
     this.store = store;
     isCsv = format == OutputFormat.CSV;
     names = schema.names().isEmpty() ? List.of("") : schema.names();
+    hasLowerCaseName = HeaderPattern.isLowerCaseName(names.getFirst());
     if (hasHeader) {
       heldLines = store.createPartition();
       formatHeader();
@@ -69,7 +68,6 @@ final class QuotingWriter implements RowWriter {
           || (schema.columns().size() == 1 && mayNeedQuotes(schema.columns().getFirst().type()))) {
         quoteFirstName();
       }
-      quotesOtherDelimiters = names.size() == 1 && !HeaderPattern.isOneWord(names.getFirst());
     }
   }
 
@@ -151,7 +149,7 @@ final class QuotingWriter implements RowWriter {
         appendField(
             text,
             index < quotedFieldCount
-                || (quotesOtherDelimiters && hasDelimiter(text))
+                || (header != null && isOnlyColumn && hasOtherDelimiter(text))
                 || (isCsv ? needsQuotesInCsv(text) : needsQuotesInTsv(text)));
       }
     }
@@ -201,9 +199,12 @@ final class QuotingWriter implements RowWriter {
     };
   }
 
-  private static boolean hasDelimiter(byte[] text) {
-    return Bytes.findAnyByte(text, 0, text.length, (byte) ',', (byte) ';', (byte) '|') < text.length
-        || Bytes.containsByte(text, 0, text.length, (byte) '\t');
+  /** Returns whether a reader would split {@code text}, and take the only name for a title. */
+  private boolean hasOtherDelimiter(byte[] text) {
+    return Bytes.containsByte(text, 0, text.length, (byte) '\t')
+        || (!hasLowerCaseName
+            && Bytes.findAnyByte(text, 0, text.length, (byte) ',', (byte) ';', (byte) '|')
+                < text.length);
   }
 
   /** Some readers trim the spaces around a field that has no quotes. */

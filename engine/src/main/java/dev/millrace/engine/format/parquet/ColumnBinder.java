@@ -1,12 +1,12 @@
 package dev.millrace.engine.format.parquet;
 
-import dev.millrace.engine.table.NullDirectory;
 import dev.millrace.engine.format.parquet.GroupColumn.Shape;
 import dev.millrace.engine.format.text.JsonColumn;
 import dev.millrace.engine.table.BatchColumn;
 import dev.millrace.engine.table.ColumnNames;
 import dev.millrace.engine.table.Field;
 import dev.millrace.engine.table.Field.Kind;
+import dev.millrace.engine.table.NullDirectory;
 import dev.millrace.engine.table.SchemaException;
 import dev.millrace.storage.StoragePath;
 import java.util.ArrayList;
@@ -29,7 +29,10 @@ final class ColumnBinder {
   private final List<SchemaNode> mapEntries = new ArrayList<>();
 
   ColumnBinder(
-      StoragePath path, WriterCalendar calendar, NullDirectory nullDirectory, Function<SchemaNode, LeafReader> readerFactory) {
+      StoragePath path,
+      WriterCalendar calendar,
+      NullDirectory nullDirectory,
+      Function<SchemaNode, LeafReader> readerFactory) {
     this.path = path;
     this.calendar = calendar;
     this.nullDirectory = nullDirectory;

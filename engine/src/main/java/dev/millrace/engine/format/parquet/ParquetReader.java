@@ -1,7 +1,7 @@
 package dev.millrace.engine.format.parquet;
 
-import dev.millrace.engine.table.NullDirectory;
 import dev.millrace.engine.input.RangeSource;
+import dev.millrace.engine.table.NullDirectory;
 import dev.millrace.engine.table.Projection;
 import dev.millrace.engine.table.RowBatch;
 import dev.millrace.storage.FileRange;

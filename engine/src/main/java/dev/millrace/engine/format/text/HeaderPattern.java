@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /** Matches the lines that repeat a header, with its names in the same order or in another. */
 public final class HeaderPattern {
-  private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}_]+");
+  private static final Pattern LOWER_CASE_NAME = Pattern.compile("[a-z]\\w*");
 
   private final char delimiter;
   private final List<byte[]> equalLines = new ArrayList<>();
@@ -48,9 +48,9 @@ public final class HeaderPattern {
     }
   }
 
-  /** Returns whether no writer has to quote {@code name}, so that quotes mark it as a header. */
-  public static boolean isOneWord(String name) {
-    return WORD.matcher(name).matches();
+  /** Returns whether {@code name} is one word that starts in lower case, unlike most titles. */
+  public static boolean isLowerCaseName(String name) {
+    return LOWER_CASE_NAME.matcher(name).matches();
   }
 
   /** Returns whether {@code bytes[start, end)} has the header's names in any order. */

@@ -47,7 +47,6 @@ final class LayoutDetector {
   private static final Pattern NUMBER_WITH_COMMAS =
       Pattern.compile("[-+]?\\d[^,;|\\t]*(,\\d{3})*,\\d[^,;|\\t]*");
 
-  private static final Pattern LOWER_CASE_NAME = Pattern.compile("[a-z]\\w*");
   private static final Pattern MISSING_VALUE = Pattern.compile("(?i)n/?a|none|-");
   private static final Pattern JSON_START = Pattern.compile("\\s*(\\{|\\[\\s*(\\{|$))");
   private static final Pattern DELIMITING_COMMA = Pattern.compile("(?<!\\d),(?! )|,(?![\\d ])");
@@ -320,17 +319,23 @@ final class LayoutDetector {
   }
 
   /**
-   * Returns whether the first line is a word in quotes, as Millrace writes the name of an only
-   * column, and {@code row} starts without one. A writer that quotes such a title also quotes the
+   * Returns whether the first line is the name of an only column as Millrace writes it, in quotes
+   * and with an LF, and {@code row} is a value. A writer that quotes such a title also quotes the
    * header.
    */
   private boolean isBelowQuotedName(SampleRow row) {
     String firstLine = sample.getLineText(0);
     return row.line[0] != '"'
+        && (row.getWidth() == 1 || mayOccurUnquoted(row.delimiter))
         && firstLine.length() > 2
         && firstLine.startsWith("\"")
-        && firstLine.endsWith("\"")
-        && HeaderPattern.isOneWord(firstLine.substring(1, firstLine.length() - 1));
+        && sample.bytes()[sample.findNextLine(0) - 2] == '"'
+        && HeaderPattern.isLowerCaseName(firstLine.substring(1, firstLine.length() - 1));
+  }
+
+  /** Returns whether a value of a single column needs no quotes for {@code delimiter}. */
+  private boolean mayOccurUnquoted(char delimiter) {
+    return delimiter != '\t' && !(isCsv && delimiter == ',');
   }
 
   /** Returns whether {@code row} and the rows below it are one number each, or share a text. */
@@ -445,7 +450,7 @@ final class LayoutDetector {
   private void checkSingleColumnHeader(SampleRow header, List<SampleRow> rows)
       throws InvalidInputException {
     SampleRow previous = header;
-    boolean needsBothSigns = LOWER_CASE_NAME.matcher(header.values.getFirst()).matches();
+    boolean needsBothSigns = HeaderPattern.isLowerCaseName(header.values.getFirst());
     for (int index = 0; index + 1 < rows.size() && !isNumeric(rows.get(index)); index++) {
       SampleRow row = rows.get(index);
       if (isText(row)
@@ -511,15 +516,11 @@ final class LayoutDetector {
     }
   }
 
-  /**
-   * The values below such a name may hold the delimiters that make them look like a table. A tab,
-   * or a comma in CSV, would be quoted.
-   */
+  /** The values below such a name may hold the delimiters that make them look like a table. */
   private boolean mayNameOnlyColumn(SampleRow titleRow) {
     return requestedNames.isEmpty()
-        && titleRow.delimiter != '\t'
-        && !(isCsv && titleRow.delimiter == ',')
-        && LOWER_CASE_NAME.matcher(new String(titleRow.line, UTF_8)).matches();
+        && mayOccurUnquoted(titleRow.delimiter)
+        && HeaderPattern.isLowerCaseName(new String(titleRow.line, UTF_8));
   }
 
   /**

@@ -2,7 +2,6 @@ package dev.millrace.engine.format.text;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.millrace.engine.table.NullDirectory;
 import dev.millrace.engine.input.RangeSource;
 import dev.millrace.engine.program.Syntax;
 import dev.millrace.engine.program.TextLayout;
@@ -10,6 +9,7 @@ import dev.millrace.engine.program.TextLayout.JsonNames;
 import dev.millrace.engine.table.BatchColumn;
 import dev.millrace.engine.table.ColumnNames;
 import dev.millrace.engine.table.Field;
+import dev.millrace.engine.table.NullDirectory;
 import dev.millrace.engine.table.Projection;
 import dev.millrace.engine.table.RowBatch;
 import dev.millrace.engine.table.SchemaException;
@@ -104,7 +104,8 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
             field.isOptional() && names.presentFields().containsKey(field.name())
                 ? null
                 : ColumnNames.findDirectoryColumn(file, field, NullDirectory.TEXT).orElse(null);
-        columns.add(new JsonColumn(field, directory, names.getNested(field.name()), file.toString()));
+        columns.add(
+            new JsonColumn(field, directory, names.getNested(field.name()), file.toString()));
       }
       return new RecordColumn(
           columns, new JsonMembers(columns, names.shadowedNames(), file.toString()));

@@ -398,7 +398,9 @@ final class TaskOutputTest {
     String input = "1\tplain\n2\tplain\n".repeat(5000) + "2\tz, \"Inc\"\n";
     Path output = runJob(WriteDatedTexts.class, 0, options, input);
     for (String quoting : List.of("", ", quote = '\"', escape = '\"'")) {
-      assertThat(queryRows("SELECT max(text) FROM read_csv('%s/*/*.csv'%s)".formatted(output, quoting)))
+      assertThat(
+              queryRows(
+                  "SELECT max(text) FROM read_csv('%s/*/*.csv'%s)".formatted(output, quoting)))
           .containsExactly("z, \"Inc\"");
     }
   }

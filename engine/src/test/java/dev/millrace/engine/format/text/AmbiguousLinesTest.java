@@ -409,7 +409,7 @@ class AmbiguousLinesTest {
   @ParameterizedTest
   @ValueSource(strings = {"c1|unknown\nc2|5\nc3|7\nc4|9\n", "c1;US\nc2;DE\n", "unknown\n1\n2\n"})
   void onlyColumnMayHoldDelimiters(String rows) {
-    JobTester tester = createTester(PrintLines.class, "a", "\"Key\"\n" + rows).enableHeader();
+    JobTester tester = createTester(PrintLines.class, "a", "\"key\"\n" + rows).enableHeader();
     assertThat(tester.runJob().getRows()).isEqualTo(rows.lines().toList());
   }
 
@@ -436,6 +436,20 @@ class AmbiguousLinesTest {
     JobTester tester =
         createTester(PrintLines.class, "a.csv", head + "c1,5\nc2,7\n").enableHeader();
     assertThat(tester.runJob().getRows()).containsExactly("c1,5", "c2,7");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "a.txt | '\"Report\"\nid;cost\nc1;5\nc2;7\n'",
+        "a.txt | '\"sales\"\r\nid;cost\r\nc1;5\r\nc2;7\r\n'",
+        "a.tsv | '\"sales\"\n\nid\tcost\nc1\t5\nc2\t7\n'",
+        "a.csv | '\"sales\"\nid,cost\nc1,5\nc2,7\n'"
+      })
+  void quotedTitleThatMillraceNeverWritesIsSkipped(String fileName, String content) {
+    assertThat(createTester(PrintLines.class, fileName, content).enableHeader().runJob().getRows())
+        .hasSize(2);
   }
 
   @ParameterizedTest
