@@ -5,11 +5,14 @@ singleton did the same. Release 0.3.0 has it too.
 
 **Cause.** The engine loaded the job's own classes again for each task, and kept the libraries unless the second initialization threw.
 
-**Fix.** The libraries are discarded with the own classes if a static initializer reaches one, also through `DriverManager` or `ServiceLoader`, or if a method
-does that may initialize a static field lazily: it stores an object or a flag in one, or calls `computeIfAbsent` or the like. Common libraries without
-such state, such as Jackson and Gson, are exempt. The trial run of lazy initializers is gone.
+**Fix.** The libraries are discarded with the own classes if a static initializer reaches one, also through `DriverManager` or `ServiceLoader`, or if any of their
+methods does and more than a counter has changed. Common libraries without such state, such as Jackson and Gson, are exempt. The trial run of lazy
+initializers is gone.
+
+**Rejected.** The first fix looked for the bytecode of a lazy singleton. A model checking it found four common forms that it missed, such as `containsKey`
+and `put` (lazy-cache-still-doubles-library-state).
 
 **Test.** `LibrariesTest.repeatedInitializationDoesNotAddToALibrary`.
 
-**Cost.** Such a job, which already loaded its own classes for each task, now also loads and compiles its libraries again. What `setUp` or `map` stores in a
-library unconditionally still reaches later tasks, as the manual says.
+**Cost.** Such a job, which already loaded its own classes for each task, now also loads and compiles its libraries again, which [was measured](state-between-tasks.md) at 0.1 to 0.3 s for each task. What `setUp` or `map` stores in a
+library unconditionally, or under a counter, still reaches later tasks, as the manual says.

@@ -142,6 +142,8 @@ class LibrariesTest {
       strings = {
         "static { org.other.Library.addRow(); } void prepare() {}",
         "static Object table; void prepare() { if (table == null) table = org.other.Library.addRow(); }",
+        "static final java.util.Set<String> NAMES = new java.util.HashSet<>(); void prepare() { if (NAMES.add(\"fees\")) org.other.Library.addRow(); }",
+        "enum Database { INSTANCE; Object table; } void prepare() { if (Database.INSTANCE.table == null) Database.INSTANCE.table = org.other.Library.addRow(); }",
         "static boolean isDone; void prepare() { if (!isDone) org.other.Library.addRow(); isDone = true; }",
         "static final java.util.Map<String, Long> TABLES = new java.util.HashMap<>();"
             + " void prepare() { TABLES.computeIfAbsent(\"fees\", name -> org.other.Library.addRow()); }"

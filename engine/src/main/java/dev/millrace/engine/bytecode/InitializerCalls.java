@@ -3,7 +3,6 @@ package dev.millrace.engine.bytecode;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.MethodModel;
-import java.lang.classfile.Opcode;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.MethodHandleEntry;
 import java.lang.classfile.instruction.FieldInstruction;
@@ -33,10 +32,6 @@ public final class InitializerCalls {
   private static final Pattern LIBRARY_LOOKUP =
       Pattern.compile("java/(sql/DriverManager|util/ServiceLoader)");
 
-  /** Calls that let a method act only once for a static field. */
-  private static final Set<String> GUARD_METHODS =
-      Set.of("computeIfAbsent", "putIfAbsent", "compareAndSet", "getAndSet");
-
   /** What the initializers of constants and enums commonly use. */
   private static final Pattern PURE_MEMBER =
       Pattern.compile(
@@ -59,38 +54,18 @@ public final class InitializerCalls {
     return reachesLibrary(List.of(initializer), ownClasses, classes);
   }
 
-  /** Like {@link #usesLibrary}, for the methods that may initialize a static field lazily. */
-  public static boolean usesLibraryLazily(
+  /** Like {@link #usesLibrary}, for all methods of the class. */
+  public static boolean usesLibraryInAnyMethod(
       String className, OwnClasses ownClasses, Function<String, Optional<ClassModel>> classes) {
     String owner = className.replace('.', '/');
     List<Member> methods =
         classes.apply(owner).stream()
             .flatMap(model -> model.methods().stream())
-            .filter(InitializerCalls::mayInitializeLazily)
             .map(
                 method ->
                     new Member(owner, method.methodName().stringValue() + method.methodType()))
             .toList();
     return reachesLibrary(methods, ownClasses, classes);
-  }
-
-  /** A number that a method stores is taken for a counter. */
-  private static boolean mayInitializeLazily(MethodModel method) {
-    boolean readsStaticField = false;
-    for (CodeElement element : JarClasses.getInstructions(method)) {
-      if (element instanceof FieldInstruction access) {
-        if (access.opcode() == Opcode.PUTSTATIC
-            && access.type().stringValue().matches("[LZ\\[].*")) {
-          return true;
-        }
-        readsStaticField |= access.opcode() == Opcode.GETSTATIC;
-      } else if (readsStaticField
-          && element instanceof InvokeInstruction call
-          && GUARD_METHODS.contains(call.name().stringValue())) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private static boolean reachesLibrary(

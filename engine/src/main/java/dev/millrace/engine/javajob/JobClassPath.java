@@ -80,7 +80,7 @@ final class JobClassPath {
   private final Map<String, Optional<Manifest>> manifestsByLocation = new ConcurrentHashMap<>();
   private final Map<String, String> jdkSuperclassNames = new ConcurrentHashMap<>();
   private final Map<String, Boolean> libraryUseByInitializer = new ConcurrentHashMap<>();
-  private final Map<String, Boolean> lazyLibraryUseByClass = new ConcurrentHashMap<>();
+  private final Map<String, Boolean> libraryUseByClass = new ConcurrentHashMap<>();
   private final Map<String, Boolean> selfContainedInitializers = new ConcurrentHashMap<>();
   private final List<String> jarNames;
 
@@ -156,13 +156,12 @@ final class JobClassPath {
             className, name -> InitializerCalls.usesLibrary(name, ownClasses, this::findClass));
   }
 
-  /** Like {@link #initializerUsesLibrary}, but includes the methods of a lazy singleton. */
-  boolean initializationUsesLibrary(String className) {
-    return initializerUsesLibrary(className)
-        || (!needsOneLoader
-            && lazyLibraryUseByClass.computeIfAbsent(
-                className,
-                name -> InitializerCalls.usesLibraryLazily(name, ownClasses, this::findClass)));
+  /** Like {@link #initializerUsesLibrary}, for all methods of the class. */
+  boolean classUsesLibrary(String className) {
+    return !needsOneLoader
+        && libraryUseByClass.computeIfAbsent(
+            className,
+            name -> InitializerCalls.usesLibraryInAnyMethod(name, ownClasses, this::findClass));
   }
 
   boolean hasSelfContainedInitializer(String className) {

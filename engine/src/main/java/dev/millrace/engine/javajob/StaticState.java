@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,10 +77,18 @@ final class StaticState {
     return List.copyOf(lazyLibraryUsers);
   }
 
-  /** Returns whether initializing the classes again may add to what a library already holds. */
+  /**
+   * Returns whether new classes may repeat an initialization of a library. Any method can be a lazy
+   * one, whose guard is some static state; only a number is taken for a counter instead.
+   */
   boolean hasInitializedLibrary() {
-    return Stream.concat(initializedClasses.stream(), initializingClasses.stream())
-        .anyMatch(type -> classPath.initializationUsesLibrary(type.getName()));
+    List<String> names =
+        Stream.concat(initializedClasses.stream(), initializingClasses.stream())
+            .map(Class::getName)
+            .toList();
+    return names.stream().anyMatch(classPath::initializerUsesLibrary)
+        || (names.stream().anyMatch(classPath::classUsesLibrary)
+            && findChangedField(type -> type != int.class && type != long.class).isPresent());
   }
 
   void addClassWithoutInitializer(Class<?> type) {
@@ -138,6 +147,10 @@ final class StaticState {
   }
 
   private Optional<String> findChangedField() {
+    return findChangedField(_ -> true);
+  }
+
+  private Optional<String> findChangedField(Predicate<Class<?>> typeFilter) {
     for (Class<?> type; (type = classesWithoutInitializer.poll()) != null; ) {
       addFields(type, false);
     }
@@ -145,7 +158,7 @@ final class StaticState {
       Field field = entry.getKey();
       String className = field.getDeclaringClass().getName();
       try {
-        if (!entry.getValue().isUnchanged(field.get(null))) {
+        if (typeFilter.test(field.getType()) && !entry.getValue().isUnchanged(field.get(null))) {
           return Optional.of("static field " + className + "." + field.getName());
         }
       } catch (IllegalAccessException | LinkageError _) {
