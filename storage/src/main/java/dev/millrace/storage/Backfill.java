@@ -199,6 +199,34 @@ public final class Backfill {
     }
   }
 
+  /** Throws if a backfill of {@code output} would add a partition column to a level of its table. */
+  public static void checkLayout(Storage storage, StoragePath output, Map<String, String> settings)
+      throws StorageException {
+    for (StoragePath path = output; path.isPartition(); path = path.getParent()) {
+      if (isBackfilled(path.getName(), settings) && !storage.exists(path)) {
+        checkSiblings(storage, path);
+      }
+    }
+  }
+
+  /** Throws if the new {@code partition} has siblings that are not partitioned by its column. */
+  private static void checkSiblings(Storage storage, StoragePath partition)
+      throws StorageUnavailableException {
+    String column = normalizeColumn(partition.getName().split("=", 2)[0]);
+    for (FileStatus entry : listEntries(storage, partition.getParent())) {
+      String name = entry.path().getName();
+      if (entry.isDirectory()
+          ? entry.path().isPartition() && !entry.isHidden() && !normalizeColumn(name.split("=", 2)[0]).equals(column)
+          : partition.getParent().isPartition()
+              && (OutputListing.isPart(entry) || name.endsWith(".parquet"))
+              && !entry.isHidden()) {
+        throw new IllegalArgumentException(
+            "The new partition %s could repeat rows of %s; name the table's own partition columns, or pass --overwrite=all"
+                .formatted(partition, entry.path()));
+      }
+    }
+  }
+
   private static boolean isBackfilled(String partitionName, Map<String, String> settings) {
     return ("/" + getPartition(settings)).contains("/" + partitionName + "/");
   }
@@ -244,11 +272,16 @@ public final class Backfill {
 
   private static List<StoragePath> listPartitions(Storage storage, StoragePath directory)
       throws StorageUnavailableException {
+    return listEntries(storage, directory).stream()
+        .filter(entry -> entry.isDirectory() && entry.path().isPartition())
+        .map(FileStatus::path)
+        .toList();
+  }
+
+  private static List<FileStatus> listEntries(Storage storage, StoragePath directory)
+      throws StorageUnavailableException {
     try {
-      return storage.listDirectory(directory).stream()
-          .filter(entry -> entry.isDirectory() && entry.path().isPartition())
-          .map(FileStatus::path)
-          .toList();
+      return storage.listDirectory(directory);
     } catch (StorageUnavailableException e) {
       throw e;
     } catch (StorageException _) {

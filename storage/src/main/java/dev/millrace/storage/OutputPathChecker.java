@@ -107,8 +107,13 @@ public final class OutputPathChecker {
             hasFirstPart.set(true);
           }
         });
-    return hasFirstPart.get()
-        && storage.listDirectory(directory).stream()
+    // A partition has only the parts of the reducers that had rows for it.
+    if (!hasFirstPart.get() && !directory.isPartition()) {
+      return false;
+    }
+    List<FileStatus> entries = storage.listDirectory(directory);
+    return entries.stream().anyMatch(OutputListing::isPart)
+        && entries.stream()
             .allMatch(entry -> PART_OR_HIDDEN_NAME.matcher(entry.path().getName()).matches());
   }
 }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackfillTableFileTest {
   @Test
@@ -54,11 +55,39 @@ class BackfillTableFileTest {
     assertThatCode(() -> checkBackfill(table, name)).doesNotThrowAnyException();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "dt=1/metric=io/part-00000, metric=io",
+    "dt=1/data_0.parquet, dt=1/metric=io",
+    "dt=1/part-00000-1f2e.c000.csv, dt=1/metric=io"
+  })
+  void refusesAPartitionOfAColumnThatTheTableLacksAtThatLevel(
+      String file, String partition, @TempDir Path table) throws IOException {
+    Files.createDirectories(table.resolve(file).getParent());
+    Files.writeString(table.resolve(file), "rows");
+
+    assertThatThrownBy(() -> checkBackfill(table, partition))
+        .hasMessageContaining("could repeat rows of");
+
+    Files.createDirectory(table.resolve(partition));
+    assertThatCode(() -> checkBackfill(table, partition)).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dt=1/manifest.json", "dt=1/metric=cpu/part-00000", "run=2/part-00000"})
+  void acceptsANewPartitionBesideEntriesThatCannotHoldItsRows(String file, @TempDir Path table)
+      throws IOException {
+    Files.createDirectories(table.resolve(file).getParent());
+    Files.writeString(table.resolve(file), "rows");
+
+    assertThatCode(() -> checkBackfill(table, "dt=1/metric=io")).doesNotThrowAnyException();
+  }
+
   private static void checkBackfill(Path table, String name) throws IOException {
-    Backfill.checkNoDuplicate(
-        new FileStorage(),
-        StoragePath.of(table.resolve(name)),
-        Map.of(Backfill.SETTING, name + "/", Backfill.PARTITION_COLUMNS_SETTING, "metric"));
+    StoragePath output = StoragePath.of(table.resolve(name));
+    var settings = Map.of(Backfill.SETTING, output.getName() + "/", Backfill.PARTITION_COLUMNS_SETTING, "metric");
+    Backfill.checkLayout(new FileStorage(), output, settings);
+    Backfill.checkNoDuplicate(new FileStorage(), output, settings);
   }
 
   @Test

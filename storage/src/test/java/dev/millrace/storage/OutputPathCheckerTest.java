@@ -20,11 +20,15 @@ class OutputPathCheckerTest {
     "part-00000 _SUCCESS, nested, true",
     "part-00000 notes.txt, nested, false",
     "_SUCCESS, nested, false",
+    "dt=1/part-00003.parquet, dt=1/nested, true",
+    "dt=1/_SUCCESS, dt=1/nested, false",
+    "dt=1/part-00003 dt=1/notes.txt, dt=1/nested, false",
     "notes.txt, .millrace-00000000-0000-0000-0000-000000000000/attempts/nested, true"
   })
   void findsAnEnclosingOutput(String fileNames, String relativeOutput, boolean expected)
       throws IOException {
     for (String name : fileNames.split(" ", -1)) {
+      Files.createDirectories(directory.resolve(name).getParent());
       Files.createFile(directory.resolve(name));
     }
 

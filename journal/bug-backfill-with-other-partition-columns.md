@@ -1,0 +1,11 @@
+# A backfill with other partition columns repeated rows
+
+Found by a model testing clients. `--output table/dt=1/country=US` committed inside a day that held only `part-00001.parquet`, and `--output table/country=US` beside the days. Readers got 11 for 6.
+
+**Cause.** Only a directory with `part-00000` counted as a committed output, and a sibling of another column was refused only if the job named that column too.
+
+**Fix.** A partition counts as a committed output if it holds any part. A backfill creates no partition beside one of another column, or beside a partition's own parts or Parquet files.
+
+**Test.** `OutputPathCheckerTest` and `BackfillTableFileTest.refusesAPartitionOfAColumnThatTheTableLacksAtThatLevel`.
+
+**Cost.** Up to two more listings at submission. To put such a partition beside unrelated ones, a user must pass `--overwrite=all`.
