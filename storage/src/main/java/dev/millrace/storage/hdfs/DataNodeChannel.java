@@ -30,6 +30,9 @@ import org.apache.hadoop.util.DataChecksum;
 final class DataNodeChannel implements ReplicaChannel {
   private static final long HEARTBEAT_SEQUENCE_NUMBER = -1;
 
+  /** A DataNode drops a writer whose unread acknowledgements have filled the connection. */
+  private static final int MAX_UNREAD_HEARTBEAT_COUNT = 1_000;
+
   private final Peer peer;
   private final DataChecksum checksum;
   private final DataOutputStream output;
@@ -37,6 +40,8 @@ final class DataNodeChannel implements ReplicaChannel {
   private final Queue<Long> syncSequenceNumbers = new ArrayDeque<>();
   private long nextSequenceNumber;
   private long offsetInBlock;
+  private long acknowledgedSequenceNumber = -1;
+  private int unreadHeartbeatCount;
 
   DataNodeChannel(Peer peer, DataChecksum checksum) throws IOException {
     this.peer = peer;
@@ -83,6 +88,10 @@ final class DataNodeChannel implements ReplicaChannel {
   @Override
   public void sendHeartbeat() throws IOException {
     sendPacket(HEARTBEAT_SEQUENCE_NUMBER, new byte[0], /* sync= */ false, /* isLast= */ false);
+    unreadHeartbeatCount++;
+    while (unreadHeartbeatCount > MAX_UNREAD_HEARTBEAT_COUNT) {
+      readAcknowledgement();
+    }
   }
 
   @Override
@@ -93,19 +102,28 @@ final class DataNodeChannel implements ReplicaChannel {
   @Override
   public void awaitSync() throws IOException {
     long sequenceNumber = syncSequenceNumbers.remove();
-    var acknowledgement = new PipelineAck();
-    do {
-      acknowledgement.readFields(input);
-      Status status = PipelineAck.getStatusFromHeader(acknowledgement.getHeaderFlag(0));
-      if (status != Status.SUCCESS) {
-        throw new IOException("the DataNode replied with the status " + status);
-      }
-    } while (acknowledgement.getSeqno() != sequenceNumber);
+    while (acknowledgedSequenceNumber < sequenceNumber) {
+      readAcknowledgement();
+    }
   }
 
   @Override
   public void close() throws IOException {
     peer.close();
+  }
+
+  private void readAcknowledgement() throws IOException {
+    var acknowledgement = new PipelineAck();
+    acknowledgement.readFields(input);
+    Status status = PipelineAck.getStatusFromHeader(acknowledgement.getHeaderFlag(0));
+    if (status != Status.SUCCESS) {
+      throw new IOException("the DataNode replied with the status " + status);
+    }
+    if (acknowledgement.getSeqno() == HEARTBEAT_SEQUENCE_NUMBER) {
+      unreadHeartbeatCount--;
+    } else {
+      acknowledgedSequenceNumber = acknowledgement.getSeqno();
+    }
   }
 
   private void sendPacket(long sequenceNumber, byte[] data, boolean sync, boolean isLast)
