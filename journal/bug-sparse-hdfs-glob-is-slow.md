@@ -4,7 +4,9 @@ Found by a model testing the fixes of storage.
 
 **Cause.** An absent path had come to cost six NameNode calls instead of one, for the checks of [a Router's outage](bug-router-partial-listing.md) and of an interrupted swap. `InputLister` made them one after the other.
 
-**Fix.** It makes those calls concurrently for the subdirectories that a glob has matched, as it already did for their listings.
+**Fix.** It makes those calls ahead of the search, concurrently for all directories of one depth.
+
+**Failed attempt.** The first fix gave each child of a directory one thread, so a tree below a single child was still searched in sequence (`sparse-hdfs-glob-below-one-directory-is-slow`).
 
 **Test.** `HdfsStorageTest.searchesTheDirectoriesOfASparseGlobConcurrently`.
 

@@ -194,6 +194,9 @@ final class InputLister {
     Map<String, Boolean> hasFileByStem = new LinkedHashMap<>();
     for (String pattern : Glob.expandBraces(input.path())) {
       List<String> components = List.of(pattern.substring(1).split("/", -1));
+      if (!input.isLocal()) {
+        prefetchGlob(new Search(input.withPath("/"), components));
+      }
       hasFileByStem.merge(
           pattern.substring(0, pattern.lastIndexOf('/') + 1)
               + components.getLast().replaceFirst("(?s)[*?\\[].*", "*"),
@@ -267,7 +270,7 @@ final class InputLister {
             base,
             matcher,
             (name, isDirectory) -> (isDirectory || remaining.isEmpty()) && matcher.test(name),
-            child -> prefetchMatches(child, remaining))) {
+            remaining.isEmpty())) {
       StoragePath path = entry.status().path();
       if (entry.status().isHidden() && !pattern.startsWith("_") && !pattern.startsWith(".")) {
         skippedPaths.add(path);
@@ -299,7 +302,7 @@ final class InputLister {
                   base,
                   _ -> true,
                   (_, isDirectory) -> isDirectory,
-                  child -> prefetchTree(child, patterns))) {
+                  false)) {
             StoragePath path = entry.status().path();
             if (entry.status().isDirectory() && entry.status().isHidden()) {
               skippedPaths.add(path);
@@ -355,7 +358,7 @@ final class InputLister {
         () -> {
           boolean found = false;
           for (LocatedStatus entry :
-              listEntries(directory, _ -> true, (_, _) -> true, this::prefetchListing)) {
+              listEntries(directory, _ -> true, (_, _) -> true, true)) {
             if (entry.status().isHidden()) {
               skippedPaths.add(entry.status().path());
             } else {
@@ -385,13 +388,13 @@ final class InputLister {
    *
    * @param mayBeInput selects the entries that must not vanish while the input is listed, by their
    *     name and by whether they are known to be directories
-   * @param prefetch is called concurrently for its remote subdirectories, ahead of their visit
+   * @param prefetch whether to list its remote subdirectories concurrently, ahead of their visit
    */
   private List<LocatedStatus> listEntries(
       StoragePath directory,
       Predicate<String> nameFilter,
       BiPredicate<String, Boolean> mayBeInput,
-      ConcurrentCalls.ElementCall<StoragePath> prefetch)
+      boolean prefetch)
       throws StorageException {
     addToScope(directory);
     BiPredicate<String, Boolean> mustStay = mayBeInput.and((name, _) -> !isTemporaryName(name));
@@ -424,54 +427,78 @@ final class InputLister {
         addToScope(entry.status().path()); // A link dangles while its target is replaced.
       }
     }
-    if (!directory.isLocal()) {
-      ConcurrentCalls.runForEach(
-          directory, selectSubdirectories(entries), child -> prefetch.run(child.path()));
+    if (prefetch && !directory.isLocal()) {
+      ConcurrentCalls.runForEach(directory, selectSubdirectories(entries), this::prefetchListing);
     }
     return entries;
   }
 
-  private static List<FileStatus> selectSubdirectories(List<LocatedStatus> entries) {
+  private static List<StoragePath> selectSubdirectories(List<LocatedStatus> entries) {
     return entries.stream()
         .map(LocatedStatus::status)
         .filter(status -> status.isDirectory() && !status.isHidden())
+        .map(FileStatus::path)
         .toList();
   }
 
-  /** Makes the first calls that {@link #addMatchesAtAnyDepth} needs in each directory of a tree. */
-  private void prefetchTree(StoragePath base, List<String> patterns) throws StorageException {
-    if (!prefetchedListings.containsKey(base)) {
-      prefetchMatches(base, patterns);
-      prefetchListing(base);
-      for (FileStatus child :
-          selectSubdirectories(prefetchedListings.getOrDefault(base, List.of()))) {
-        directories.addStatus(child);
-        prefetchTree(child.path(), patterns);
+  /** Makes the calls that {@link #addMatches} will need, concurrently within each depth. */
+  private void prefetchGlob(Search glob) throws StorageUnavailableException {
+    Set<Search> knownSearches = ConcurrentHashMap.newKeySet();
+    try {
+      for (List<Search> level = List.of(glob); !level.isEmpty(); ) {
+        Set<Search> nextLevel = ConcurrentHashMap.newKeySet();
+        ConcurrentCalls.runForEach(
+            glob.directory(),
+            level,
+            search -> prefetchSearch(search).stream().filter(knownSearches::add).forEach(nextLevel::add));
+        level = List.copyOf(nextLevel);
       }
+    } catch (StorageUnavailableException e) {
+      throw e;
+    } catch (StorageException _) {
+      // The search repeats that call once it has added the path to the scope.
     }
   }
 
-  /** Makes the first calls that {@link #addMatches} needs below the directory {@code base}. */
-  private void prefetchMatches(StoragePath base, List<String> patterns) throws StorageException {
-    if (patterns.isEmpty()) {
-      prefetchListing(base);
-      return;
+  /** Makes the calls for the first component of {@code search}, and returns the searches below. */
+  private List<Search> prefetchSearch(Search search) throws StorageException {
+    StoragePath base = search.directory();
+    if (search.patterns().isEmpty()) {
+      var _ = prefetchStatus(base);
+      return List.of();
     }
-    StoragePath path = base;
-    for (String pattern : patterns) {
-      if (Glob.isPattern(pattern)) {
-        if ((pattern.contains("*") || prefetchStatus(path.resolve(pattern)).isEmpty())
-            && prefetchStatus(path).filter(FileStatus::isDirectory).isPresent()) {
-          prefetchListing(path);
-        }
-        return;
-      }
-      path = path.resolve(pattern);
+    String pattern = search.patterns().getFirst();
+    List<String> remaining = search.patterns().subList(1, search.patterns().size());
+    if (!Glob.isPattern(pattern)
+        || (!pattern.contains("*") && prefetchStatus(base.resolve(pattern)).isPresent())) {
+      return List.of(new Search(base.resolve(pattern), remaining));
     }
-    var _ = prefetchStatus(path);
+    if (prefetchStatus(base).filter(FileStatus::isDirectory).isEmpty()) {
+      return List.of();
+    }
+    prefetchListing(base);
+    if (remaining.isEmpty()) {
+      return List.of();
+    }
+    List<StoragePath> children = selectSubdirectories(prefetchedListings.getOrDefault(base, List.of()));
+    if (pattern.equals(Glob.ANY_DEPTH)) {
+      return Stream.concat(
+              Stream.of(new Search(base, remaining)),
+              children.stream().map(child -> new Search(child, search.patterns())))
+          .toList();
+    }
+    Predicate<String> matcher = Glob.compileName(pattern);
+    return children.stream()
+        .filter(child -> matcher.test(child.getName()))
+        .map(child -> new Search(child, remaining))
+        .toList();
   }
 
   private Optional<FileStatus> prefetchStatus(StoragePath path) throws StorageException {
+    Optional<FileStatus> prefetched = prefetchedStatuses.get(path);
+    if (prefetched != null) {
+      return prefetched;
+    }
     Optional<FileStatus> status = InputFile.findStatus(storage, path);
     if (status.isEmpty()) {
       SwapMarker.checkNoSwapAbove(storage, path);

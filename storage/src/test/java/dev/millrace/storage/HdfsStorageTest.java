@@ -346,13 +346,13 @@ class HdfsStorageTest extends StorageContract {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"*/sub/x.tsv", "*/sub/x.t?v", "*/sub/*.tsv", "**/x.tsv", "**/*.tsv"})
+  @ValueSource(strings = {"*/*/sub/x.tsv", "*/*/sub/x.t?v", "*/*/sub/*.tsv", "*/*/*/x.tsv", "**/x.tsv", "**/*.tsv"})
   void searchesTheDirectoriesOfASparseGlobConcurrently(String glob) throws IOException {
     int directoryCount = 40;
     for (int index = 0; index < directoryCount; index++) {
-      storage.createDirectories(root.resolve(index + "/sub"));
+      storage.createDirectories(root.resolve("year/" + index + "/sub"));
     }
-    StoragePath expected = writeFile("7/sub/x.tsv", "x");
+    StoragePath expected = writeFile("year/7/sub/x.tsv", "x");
     Thread caller = Thread.currentThread();
     Set<StoragePath> sequentialPaths = new HashSet<>();
     var recorder =
