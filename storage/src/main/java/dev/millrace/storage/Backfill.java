@@ -199,7 +199,9 @@ public final class Backfill {
     }
   }
 
-  /** Throws if a backfill of {@code output} would add a partition column to a level of its table. */
+  /**
+   * Throws if a backfill of {@code output} would add a partition column to a level of its table.
+   */
   public static void checkLayout(Storage storage, StoragePath output, Map<String, String> settings)
       throws StorageException {
     for (StoragePath path = output; path.isPartition(); path = path.getParent()) {
@@ -216,7 +218,9 @@ public final class Backfill {
     for (FileStatus entry : listEntries(storage, partition.getParent())) {
       String name = entry.path().getName();
       if (entry.isDirectory()
-          ? entry.path().isPartition() && !entry.isHidden() && !normalizeColumn(name.split("=", 2)[0]).equals(column)
+          ? entry.path().isPartition()
+              && !entry.isHidden()
+              && !normalizeColumn(name.split("=", 2)[0]).equals(column)
           : partition.getParent().isPartition()
               && (OutputListing.isPart(entry) || name.endsWith(".parquet"))
               && !entry.isHidden()) {

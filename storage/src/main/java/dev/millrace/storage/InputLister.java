@@ -298,11 +298,7 @@ final class InputLister {
             prefetchedListings.put(base, listing); // The search for matches may have taken it.
           }
           for (LocatedStatus entry :
-              listEntries(
-                  base,
-                  _ -> true,
-                  (_, isDirectory) -> isDirectory,
-                  false)) {
+              listEntries(base, _ -> true, (_, isDirectory) -> isDirectory, false)) {
             StoragePath path = entry.status().path();
             if (entry.status().isDirectory() && entry.status().isHidden()) {
               skippedPaths.add(path);
@@ -357,8 +353,7 @@ final class InputLister {
         List.of(),
         () -> {
           boolean found = false;
-          for (LocatedStatus entry :
-              listEntries(directory, _ -> true, (_, _) -> true, true)) {
+          for (LocatedStatus entry : listEntries(directory, _ -> true, (_, _) -> true, true)) {
             if (entry.status().isHidden()) {
               skippedPaths.add(entry.status().path());
             } else {
@@ -450,7 +445,8 @@ final class InputLister {
         ConcurrentCalls.runForEach(
             glob.directory(),
             level,
-            search -> prefetchSearch(search).stream().filter(knownSearches::add).forEach(nextLevel::add));
+            search ->
+                prefetchSearch(search).stream().filter(knownSearches::add).forEach(nextLevel::add));
         level = List.copyOf(nextLevel);
       }
     } catch (StorageUnavailableException e) {
@@ -480,7 +476,8 @@ final class InputLister {
     if (remaining.isEmpty()) {
       return List.of();
     }
-    List<StoragePath> children = selectSubdirectories(prefetchedListings.getOrDefault(base, List.of()));
+    List<StoragePath> children =
+        selectSubdirectories(prefetchedListings.getOrDefault(base, List.of()));
     if (pattern.equals(Glob.ANY_DEPTH)) {
       return Stream.concat(
               Stream.of(new Search(base, remaining)),

@@ -85,7 +85,9 @@ class BackfillTableFileTest {
 
   private static void checkBackfill(Path table, String name) throws IOException {
     StoragePath output = StoragePath.of(table.resolve(name));
-    var settings = Map.of(Backfill.SETTING, output.getName() + "/", Backfill.PARTITION_COLUMNS_SETTING, "metric");
+    var settings =
+        Map.of(
+            Backfill.SETTING, output.getName() + "/", Backfill.PARTITION_COLUMNS_SETTING, "metric");
     Backfill.checkLayout(new FileStorage(), output, settings);
     Backfill.checkNoDuplicate(new FileStorage(), output, settings);
   }

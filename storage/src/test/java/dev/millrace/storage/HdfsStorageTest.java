@@ -346,7 +346,15 @@ class HdfsStorageTest extends StorageContract {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"*/*/sub/x.tsv", "*/*/sub/x.t?v", "*/*/sub/*.tsv", "*/*/*/x.tsv", "**/x.tsv", "**/*.tsv"})
+  @ValueSource(
+      strings = {
+        "*/*/sub/x.tsv",
+        "*/*/sub/x.t?v",
+        "*/*/sub/*.tsv",
+        "*/*/*/x.tsv",
+        "**/x.tsv",
+        "**/*.tsv"
+      })
   void searchesTheDirectoriesOfASparseGlobConcurrently(String glob) throws IOException {
     int directoryCount = 40;
     for (int index = 0; index < directoryCount; index++) {
