@@ -6,6 +6,7 @@ Found by a model testing related cases.
 - **Cause.** The evidence that fails a job for [two spellings of one column](bug-csv-float-id-is-second-key.md) covered only numbers.
 - **Fix.** For each text column, a map reports the stored types that it read (boolean, timestamp, date, time of day, UUID), and the types for which a text may be another spelling. One type in both masks fails the job.
   Cells are never rewritten, because Millrace must read its own text `True` back equal. A text is not parsed: a date may be ambiguous, and a JSON number may count milliseconds. Only a column that some file stores in the type can fail.
-  Strings of JSON and Parquet count as timestamps but not as booleans, so a JSON member that holds `true` in one object and `"yes"` in another is still read.
+  A JSON member that holds `true` in one object and `"yes"` in another is still read. The first version exempted all strings and numbers for that reason, and a model testing it found two keys beside the Parquet string `True`.
+  As for numbers, two named inputs have separate columns.
 - **Test.** `MixedFormatsTest`, `OutputColumnsTest.booleanReadAsTextIsOneKey` and `InputTallyTest.columnFailsTheJobOnlyIfAStoredTypeAlsoHasNoncanonicalText`.
 - **Cost.** Such a job fails even if it parses the text itself. Two optional fields in `MapResult`. Each text of up to 64 bytes is searched for a digit until its column has shown one; not timed.

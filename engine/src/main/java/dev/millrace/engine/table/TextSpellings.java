@@ -16,6 +16,10 @@ public final class TextSpellings {
   public static final int TIME = 1 << 3;
   public static final int UUID = 1 << 4;
 
+  /** One member may hold any types, so it does not conflict with JSON's strings and numbers. */
+  public static final int JSON_BOOLEAN = 1 << 5;
+
+  private static final int BOOLEAN_TYPES = BOOLEAN | JSON_BOOLEAN;
   private static final int TEMPORAL_TYPES = TIMESTAMP | DATE | TIME;
   private static final int MAX_TEMPORAL_LENGTH = 64;
   private static final int DATE_LENGTH = "2027-01-07".length();
@@ -51,23 +55,29 @@ public final class TextSpellings {
     }
   }
 
-  /** Records a stored number, which is how pandas writes a timestamp in JSON. */
+  /** Records a number of Parquet, which may count milliseconds or be a flag of 0 or 1. */
   public void observeStoredNumber() {
-    noncanonicalTypeMask |= TEMPORAL_TYPES;
+    noncanonicalTypeMask |= TEMPORAL_TYPES | BOOLEAN_TYPES;
   }
 
-  /** Records a cell or a directory's value, whose format has no types. */
+  /** Records a number of JSON, which is how pandas writes a timestamp there. */
+  public void observeJsonNumber() {
+    noncanonicalTypeMask |= TEMPORAL_TYPES | BOOLEAN;
+  }
+
+  /** Records a cell, a directory's value or a string of Parquet. */
   public void observeCell(byte[] bytes, int start, int end) {
-    if ((noncanonicalTypeMask & BOOLEAN) == 0 && isNoncanonicalBoolean(bytes, start, end)) {
-      noncanonicalTypeMask |= BOOLEAN;
-    }
-    observeString(bytes, start, end);
+    observeText(bytes, start, end, BOOLEAN_TYPES);
   }
 
-  /**
-   * Records a string of JSON or Parquet. It is no boolean, because those formats have that type.
-   */
-  public void observeString(byte[] bytes, int start, int end) {
+  public void observeJsonString(byte[] bytes, int start, int end) {
+    observeText(bytes, start, end, BOOLEAN);
+  }
+
+  private void observeText(byte[] bytes, int start, int end, int booleanTypes) {
+    if ((noncanonicalTypeMask & booleanTypes) != booleanTypes && isNoncanonicalBoolean(bytes, start, end)) {
+      noncanonicalTypeMask |= booleanTypes;
+    }
     int length = end - start;
     // A placeholder such as "unknown" or 0000-00-00 has no digit but 0.
     if ((noncanonicalTypeMask & TEMPORAL_TYPES) != TEMPORAL_TYPES

@@ -71,7 +71,7 @@ final class BinaryColumn extends TextColumn {
     long range = reader.values[row];
     if (isTextField) {
       getSpellings()
-          .observeString(reader.bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
+          .observeCell(reader.bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
     }
     return range;
   }

@@ -172,7 +172,7 @@ public final class JsonColumn extends TextColumn {
       }
     } else if (isTextField && isNumber(source, valueRange)) {
       observeNumberText(NumberText.NORMALIZED);
-      getSpellings().observeStoredNumber();
+      getSpellings().observeJsonNumber();
       if (isDecimalNumber(source, valueRange)) {
         source = formatNumber(TextAccess.wrapJsonValue(source, valueRange)).getBytes(US_ASCII);
         valueRange = ByteRange.of(0, source.length);
@@ -190,9 +190,9 @@ public final class JsonColumn extends TextColumn {
 
   private void observeSpelling(int start, int end) {
     if (bytes[start - 1] == '"') {
-      getSpellings().observeString(bytes, start, end);
+      getSpellings().observeJsonString(bytes, start, end);
     } else if (bytes[start] == 't' || bytes[start] == 'f') {
-      getSpellings().observeStoredValue(TextSpellings.BOOLEAN);
+      getSpellings().observeStoredValue(TextSpellings.JSON_BOOLEAN);
     }
   }
 

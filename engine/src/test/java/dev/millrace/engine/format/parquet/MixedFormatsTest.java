@@ -139,6 +139,15 @@ final class MixedFormatsTest {
     assertTwoKeys(tester.addInputFile("b.csv", toCsv("True")));
   }
 
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', value = {"\"True\" | VARCHAR 'True'", "1 | 1"})
+  void booleanThatAnotherFileHoldsInAnotherTypeFailsTheJob(String json, String expression)
+      throws Exception {
+    assertTwoKeys(createTester(PrintTexts.class, "true").addInputFile("b.json", "{\"value\":" + json + "}"));
+    assertTwoKeys(createTester(PrintTexts.class, "true").addInputFile("b.parquet", writeParquet(expression)));
+    assertTwoKeys(createTester(PrintTexts.class, expression).addInputFile("b.json", "{\"value\":true}"));
+  }
+
   @Test
   void enumHasOneConstantForBothSpellings() throws Exception {
     JobTester tester = createTester(PrintEnums.class, "true").addInputFile("b.csv", toCsv("True"));
