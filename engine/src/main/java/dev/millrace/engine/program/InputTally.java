@@ -169,8 +169,7 @@ public final class InputTally {
                 "The column "
                     + name
                     + " is read as text from a stored boolean, timestamp, date, time or UUID, and from text or another type that"
-                    + " spells it differently, so one value would be two keys. Declare the column's type, or convert"
-                    + " the files to one format");
+                    + " spells it differently, so one value would be two keys. Declare the column's type");
           }
         });
   }

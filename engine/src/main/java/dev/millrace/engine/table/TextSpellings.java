@@ -75,7 +75,8 @@ public final class TextSpellings {
   }
 
   private void observeText(byte[] bytes, int start, int end, int booleanTypes) {
-    if ((noncanonicalTypeMask & booleanTypes) != booleanTypes && isNoncanonicalBoolean(bytes, start, end)) {
+    if ((noncanonicalTypeMask & booleanTypes) != booleanTypes
+        && isNoncanonicalBoolean(bytes, start, end)) {
       noncanonicalTypeMask |= booleanTypes;
     }
     int length = end - start;

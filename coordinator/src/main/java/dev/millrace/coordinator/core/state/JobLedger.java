@@ -199,8 +199,7 @@ public final class JobLedger {
       return "The column "
           + noncanonicalColumn.get()
           + " is read as text from a stored boolean, timestamp, date, time or UUID, and from text or another type that"
-          + " spells it differently, so one value would be two keys. Declare the column's type, or convert"
-          + " the files to one format";
+          + " spells it differently, so one value would be two keys. Declare the column's type";
     }
     if (!isComplete()) {
       return null; // Whether a partial sum overflows depends on the order in which tasks finish.

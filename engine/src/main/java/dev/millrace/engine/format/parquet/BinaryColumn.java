@@ -70,8 +70,7 @@ final class BinaryColumn extends TextColumn {
     }
     long range = reader.values[row];
     if (isTextField) {
-      getSpellings()
-          .observeCell(reader.bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
+      getSpellings().observeCell(reader.bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
     }
     return range;
   }

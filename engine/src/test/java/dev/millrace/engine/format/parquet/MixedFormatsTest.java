@@ -140,12 +140,17 @@ final class MixedFormatsTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', value = {"\"True\" | VARCHAR 'True'", "1 | 1"})
+  @CsvSource(
+      delimiter = '|',
+      value = {"\"True\" | VARCHAR 'True'", "1 | 1"})
   void booleanThatAnotherFileHoldsInAnotherTypeFailsTheJob(String json, String expression)
       throws Exception {
-    assertTwoKeys(createTester(PrintTexts.class, "true").addInputFile("b.json", "{\"value\":" + json + "}"));
-    assertTwoKeys(createTester(PrintTexts.class, "true").addInputFile("b.parquet", writeParquet(expression)));
-    assertTwoKeys(createTester(PrintTexts.class, expression).addInputFile("b.json", "{\"value\":true}"));
+    assertTwoKeys(
+        createTester(PrintTexts.class, "true").addInputFile("b.json", "{\"value\":" + json + "}"));
+    assertTwoKeys(
+        createTester(PrintTexts.class, "true").addInputFile("b.parquet", writeParquet(expression)));
+    assertTwoKeys(
+        createTester(PrintTexts.class, expression).addInputFile("b.json", "{\"value\":true}"));
   }
 
   @Test
