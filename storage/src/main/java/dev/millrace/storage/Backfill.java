@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -23,14 +24,19 @@ public final class Backfill {
   /** Its value is the upper-case name of {@code --output-format}. It is absent for TSV. */
   public static final String FORMAT_SETTING = "output.format";
 
-  /** Its value is the output's URI. Like the next setting, it is added only for the tasks. */
+  /** Its value is the output's URI. Like the next two settings, it is added only for the tasks. */
   public static final String OUTPUT_SETTING = "output.backfill-uri";
 
   /** Its value is "true" under {@code --overwrite=all}, which may change a table's format. */
   public static final String ANY_FORMAT_SETTING = "output.backfill-any-format";
 
+  /** Its value is equal in the tasks of one run of a job, and in no others. */
+  public static final String RUN_SETTING = "output.backfill-run";
+
   private static final Pattern FORMAT_SUFFIX =
       Pattern.compile("\\.(csv|json|parquet)(\\.(gz|zst|bz2))?$");
+
+  private static final Pattern SEPARATOR = Pattern.compile("[-_ ()]");
 
   private static final int MAX_LISTING_COUNT = 256;
 
@@ -44,10 +50,16 @@ public final class Backfill {
 
   /** Returns what a job's tasks need beyond {@code settings} to compare their rows with a table. */
   public static Map<String, String> buildTaskSettings(
-      Map<String, String> settings, String outputUri, boolean allowsAnyFormat) {
+      Map<String, String> settings, String outputUri, boolean allowsAnyFormat, String runId) {
     return getPartition(settings).isEmpty()
         ? Map.of()
-        : Map.of(OUTPUT_SETTING, outputUri, ANY_FORMAT_SETTING, String.valueOf(allowsAnyFormat));
+        : Map.of(
+            OUTPUT_SETTING,
+            outputUri,
+            ANY_FORMAT_SETTING,
+            String.valueOf(allowsAnyFormat),
+            RUN_SETTING,
+            runId);
   }
 
   /**
@@ -183,18 +195,29 @@ public final class Backfill {
         IncompleteNames.checkNewPartition(storage, path, siblings);
       }
     }
-    // Text may have both 7 and 007. Only a task knows the column's type.
-    if (!values.isEmpty() && !storage.exists(output)) {
+    // Text may have both 7 and 007. Only a task knows the column's type, so a directory that exists
+    // counts as a value of its own, unless it differs only in its escapes.
+    StoragePath path = output;
+    for (int count = values.size(); count > 0; count--, path = path.getParent()) {
+      boolean exists = storage.exists(path);
+      if (exists && !path.equals(output)) {
+        return;
+      }
       Optional<StoragePath> duplicate =
           findDuplicate(
               storage,
-              output,
-              values.size(),
-              (index, value) -> PartitionValues.mayBeEqual(values.get(index), value));
+              path,
+              count,
+              (index, value) ->
+                  exists
+                      ? PartitionValues.isSameText(values.get(index), value)
+                      : PartitionValues.mayBeEqual(values.get(index), value));
       if (duplicate.isPresent()) {
         throw new IllegalArgumentException(
             describeDuplicate(output, duplicate.get())
-                + ". If the values are different texts, create the output directory and pass --overwrite");
+                + (exists
+                    ? ""
+                    : ". If the values are different texts, create the output directory and pass --overwrite"));
       }
     }
   }
@@ -235,18 +258,35 @@ public final class Backfill {
     return ("/" + getPartition(settings)).contains("/" + partitionName + "/");
   }
 
-  /** Returns another directory that spells the last {@code count} partitions of {@code output}. */
+  /**
+   * Returns another directory that spells the last {@code count} partitions of {@code output}. It
+   * skips an empty one, which a failed job may have left.
+   */
   public static Optional<StoragePath> findDuplicate(
       Storage storage, StoragePath output, int count, ValueMatcher matcher)
       throws StorageUnavailableException {
-    return listSpellings(storage, output, count, matcher).stream()
-        .filter(path -> !path.equals(output))
-        .sorted()
-        .findFirst();
+    for (StoragePath path : new TreeSet<>(listSpellings(storage, output, count, matcher))) {
+      if (!path.equals(output) && mayHoldRows(storage, path)) {
+        return Optional.of(path);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns whether {@code directory} exists, and has a visible entry or cannot be listed. */
+  public static boolean mayHoldRows(Storage storage, StoragePath directory)
+      throws StorageUnavailableException {
+    try {
+      return !storage.listDirectory(directory).stream().allMatch(FileStatus::isHidden);
+    } catch (StorageUnavailableException e) {
+      throw e;
+    } catch (StorageException e) {
+      return !(e instanceof PathNotFoundException);
+    }
   }
 
   public static String describeDuplicate(StoragePath output, StoragePath duplicate) {
-    return "Output %s would repeat the partition %s; name that directory as the output, or rename it"
+    return "Output %s would repeat the partition %s; use that spelling in the output, or move its files"
         .formatted(output, duplicate);
   }
 
@@ -271,7 +311,7 @@ public final class Backfill {
 
   /** Readers match a column regardless of case and separators. */
   private static String normalizeColumn(String name) {
-    return name.replaceAll("[-_ ()]", "").toLowerCase(Locale.ROOT);
+    return SEPARATOR.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
   }
 
   private static List<StoragePath> listPartitions(Storage storage, StoragePath directory)

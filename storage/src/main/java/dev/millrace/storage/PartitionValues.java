@@ -27,6 +27,9 @@ public final class PartitionValues {
 
   /** Decodes {@code %XX} as UTF-8 bytes. Any other percent sign stands for itself. */
   public static String unescape(String escaped) {
+    if (escaped.indexOf('%') < 0) {
+      return escaped;
+    }
     byte[] bytes = escaped.getBytes(UTF_8);
     int length = 0;
     for (int index = 0; index < bytes.length; index++) {

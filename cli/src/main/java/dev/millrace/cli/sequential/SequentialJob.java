@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TimeZone;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +68,8 @@ final class SequentialJob implements SequentialPipeline.Environment, AutoCloseab
           Backfill.buildTaskSettings(
               values,
               definition.outputUri(),
-              definition.overwrite() == JobSubmission.Overwrite.ALL));
+              definition.overwrite() == JobSubmission.Overwrite.ALL,
+              UUID.randomUUID().toString()));
     }
     settings = new JobSettings(values);
     try {

@@ -61,6 +61,50 @@ class BackfillSpellingTest extends LocalRunFixture {
   }
 
   @Test
+  void rowsWithTwoSpellingsOfTheValueShareAFile() throws IOException {
+    Path job = writeJob("java.math.BigDecimal", "0.1,b,7\n0.10");
+    output = directory.resolve("table/part=0.1");
+    assertThat(computeParts(job, "--partition-by=part", "--reducers=0"))
+        .containsExactly("b\t7\na\t6\n");
+  }
+
+  @Test
+  void replacesOneOfTwoSpellingsThatAFullRunHasWritten() throws IOException {
+    Path job = writeJob("java.math.BigDecimal", "0.1,b,7\n0.10");
+    assertThat(runJob(job, "--partition-by=part", "--reducers=0").exitCode()).isZero();
+    output = output.resolve("part=0.10");
+    assertThat(captureError(1, job, "--partition-by=part", "--reducers=0", "--overwrite"))
+        .contains("a row belongs to part=0.1/");
+
+    writeJob("java.math.BigDecimal", "0.10");
+    assertThat(computeParts(job, "--partition-by=part", "--reducers=0", "--overwrite"))
+        .containsExactly("a\t6\n");
+  }
+
+  @Test
+  void refusesAnotherEscapingOfAnOuterOrExistingDirectory() throws IOException {
+    Path table = createTable("part=New%20York/site=b");
+    Path job = writeJob("String", "New York");
+    output = table.resolve("part=New York/site=a");
+    assertThat(captureError(2, job, "--partition-by=part,site")).contains("part=New%20York");
+
+    output = Files.createDirectory(output.getParent());
+    assertThat(captureError(2, job, "--partition-by=part,site", "--overwrite"))
+        .contains("part=New%20York");
+  }
+
+  @Test
+  void failsBesideAnotherSpellingOfAnOuterDecimal() throws IOException {
+    Path table = createTable("part=0.10/site=b");
+    Path job = writeJob("java.math.BigDecimal", "0.1");
+    output = table.resolve("part=0.1/site=a");
+    assertThat(captureError(1, job, "--partition-by=part,site")).contains("part=0.10");
+
+    output = table.resolve("part=0.10/site=a");
+    assertThat(computeParts(job, "--partition-by=part,site")).containsExactly("6\n");
+  }
+
+  @Test
   void comparesTheWholePath() throws IOException {
     Path table = createTable("part=07/site=a");
     Files.createDirectory(table.resolve("part=7"));
@@ -69,6 +113,8 @@ class BackfillSpellingTest extends LocalRunFixture {
     assertThat(captureError(2, job, "--partition-by=part,site")).contains("part=07/site=a");
 
     Files.move(table.resolve("part=07/site=a"), table.resolve("part=07/site=b"));
+    assertThat(captureError(1, job, "--partition-by=part,site")).contains("part=07");
+    output = table.resolve("part=07/site=a");
     assertThat(computeParts(job, "--partition-by=part,site")).containsExactly("6\n");
   }
 

@@ -26,7 +26,8 @@ public final class CoordinatorMessages {
         Backfill.buildTaskSettings(
             request.getProgram().getSettingsMap(),
             plan.getOutputUri(),
-            plan.getOverwrite() == OverwriteMode.OVERWRITE_ALL);
+            plan.getOverwrite() == OverwriteMode.OVERWRITE_ALL,
+            plan.getStagingUri());
     return DefineJob.newBuilder()
         .setJob(ledger.getKey())
         .setJobId(request.getJobId())

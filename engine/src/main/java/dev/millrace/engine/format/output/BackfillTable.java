@@ -18,9 +18,11 @@ import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
@@ -28,6 +30,17 @@ import java.util.stream.IntStream;
  * certain both to know their columns and to have the access of the job's user.
  */
 final class BackfillTable {
+  private static final int MAX_CHECKED_RUN_COUNT = 1_000;
+
+  /**
+   * The {@link #keepsFractionsApart} of the runs that have passed the check in this process. A
+   * large table takes longer to list than a small task to run.
+   */
+  private static final Map<String, Boolean> RESULTS_BY_RUN_ID = new ConcurrentHashMap<>();
+
+  private static final Set<DataType.Kind> FRACTION_KINDS =
+      Set.of(DataType.Kind.DECIMAL, DataType.Kind.DOUBLE, DataType.Kind.FLOAT);
+
   private final JobSettings settings;
 
   /** The components of {@link Backfill#SETTING}. */
@@ -35,6 +48,9 @@ final class BackfillTable {
 
   /** The type of the column that each of {@link #names} holds. */
   private final List<DataType> types;
+
+  /** Whether the table has both 0.1 and 0.10, or 0.0 and -0.0, as a full run may write them. */
+  private boolean keepsFractionsApart;
 
   BackfillTable(JobSettings settings, List<DataType> partitionTypes) {
     this.settings = settings;
@@ -62,18 +78,20 @@ final class BackfillTable {
 
   /** Fails if the table has the partition under another name, or files of another format. */
   void checkTable(Storage storage, TableSchema schema) {
-    Optional<String> uri = settings.getValue(Backfill.OUTPUT_SETTING);
-    if (uri.isEmpty() || names.size() > types.size()) {
+    Optional<String> runId = settings.getValue(Backfill.RUN_SETTING);
+    if (runId.isEmpty() || names.size() > types.size()) {
+      return;
+    }
+    Boolean earlierResult = RESULTS_BY_RUN_ID.get(runId.get());
+    if (earlierResult != null) {
+      keepsFractionsApart = earlierResult;
       return;
     }
     try {
-      StoragePath output = OutputPathChecker.resolveOutput(storage, StoragePath.parse(uri.get()));
+      String uri = settings.getValue(Backfill.OUTPUT_SETTING).orElseThrow();
+      StoragePath output = OutputPathChecker.resolveOutput(storage, StoragePath.parse(uri));
       if (types.subList(0, names.size()).stream().anyMatch(type -> !holdsText(type))) {
-        Optional<StoragePath> duplicate =
-            Backfill.findDuplicate(storage, output, names.size(), this::isOwnValue);
-        if (duplicate.isPresent()) {
-          throw new IllegalArgumentException(Backfill.describeDuplicate(output, duplicate.get()));
-        }
+        checkNoDuplicate(storage, output);
       }
       if (!settings.isEnabled(Backfill.ANY_FORMAT_SETTING)) {
         new BackfillFormatCheck(OutputOptions.fromSettings(settings), Set.copyOf(schema.names()))
@@ -85,6 +103,30 @@ final class BackfillTable {
       throw StorageFailures.toTaskFailure(e);
     } catch (StorageException _) {
       // The job needs no access to the other partitions.
+    }
+    if (RESULTS_BY_RUN_ID.size() >= MAX_CHECKED_RUN_COUNT) {
+      RESULTS_BY_RUN_ID.clear();
+    }
+    RESULTS_BY_RUN_ID.put(runId.get(), keepsFractionsApart);
+  }
+
+  /** Also keeps a backfill from adding a second spelling of one of the output's ancestors. */
+  private void checkNoDuplicate(Storage storage, StoragePath output) throws StorageException {
+    StoragePath path = output;
+    for (int count = names.size(); count > 0; count--, path = path.getParent()) {
+      boolean hasRows = Backfill.mayHoldRows(storage, path);
+      if (hasRows && !path.equals(output)) {
+        return;
+      }
+      Optional<StoragePath> duplicate =
+          Backfill.findDuplicate(storage, path, count, this::isOwnValue);
+      if (duplicate.isPresent() && hasRows) {
+        keepsFractionsApart = true;
+        duplicate = Backfill.findDuplicate(storage, path, count, this::isOwnValue);
+      }
+      if (duplicate.isPresent()) {
+        throw new IllegalArgumentException(Backfill.describeDuplicate(output, duplicate.get()));
+      }
     }
   }
 
@@ -101,6 +143,7 @@ final class BackfillTable {
       return true;
     }
     return !holdsText(type)
+        && !(keepsFractionsApart && FRACTION_KINDS.contains(type.kind()))
         && (PartitionValues.areNull(own, value)
             || parseValue(type, own).equals(parseValue(type, value)));
   }

@@ -12,6 +12,7 @@ import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.table.ColumnNames;
 import dev.millrace.engine.table.HiveNames;
+import dev.millrace.storage.Backfill;
 import dev.millrace.storage.Storage;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -101,7 +102,8 @@ final class PartitionedWriter implements RowWriter {
     Partition partition = partitionsByEncoding.get(encodedValues.flip());
     if (partition == null) {
       partition =
-          partitionsByDirectory.computeIfAbsent(formatDirectory(row), this::createPartition);
+          partitionsByDirectory.computeIfAbsent(
+              table.getRelativeDirectory(formatDirectory(row)), this::createPartition);
       partitionsByEncoding.put(
           ByteBuffer.allocate(encodedValues.limit()).put(encodedValues).flip(), partition);
     }
@@ -115,7 +117,7 @@ final class PartitionedWriter implements RowWriter {
 
   private void writeFile(String directory, Partition partition) {
     try {
-      RowWriter file = opener.openFile(table.getRelativeDirectory(directory), storedSchema);
+      RowWriter file = opener.openFile(directory, storedSchema);
       store.drainPartition(
           partition,
           storedSchema.columns(),
@@ -128,13 +130,16 @@ final class PartitionedWriter implements RowWriter {
     } catch (IllegalArgumentException e) {
       throw new TaskFailure(
           TaskFailure.Kind.USER_CODE,
-          "Cannot write a row in " + directory + ": " + e.getMessage(),
+          "Cannot write a row in "
+              + Backfill.getPartition(context.getStage().settings().values())
+              + directory
+              + ": "
+              + e.getMessage(),
           e);
     }
   }
 
   private Partition createPartition(String directory) {
-    var _ = table.getRelativeDirectory(directory); // Fails at the first row of another partition.
     if (partitionsByDirectory.size() == MAX_DIRECTORY_COUNT) {
       throw new IllegalArgumentException(
           "--partition-by gives one task more than %d directories, such as %s; choose columns with fewer values"
