@@ -75,23 +75,7 @@ final class SeveralDisksTest {
   @ValueSource(strings = {"data", "extra"})
   void losesOnlyTheOutputsOfAFailedDisk(String name) throws Exception {
     AttemptId lostMap = findMapOn(name);
-    breakDisk(name);
-    maps.forEach(this::sendLocation);
-    AttemptId reduce = worker.startReduce(job);
-
-    // The reducer may fail with the disk before the worker has noticed, so another one asks.
-    WorkerMessage message =
-        worker.coordinator.takeMessage(next -> next.hasOutputLost() || next.hasAttemptEnded());
-    while (!message.hasOutputLost()) {
-      Thread.sleep(200);
-      reduce = reduce.toBuilder().setNumber(reduce.getNumber() + 1).build();
-      worker.startAttempt(reduce);
-      message =
-          worker.coordinator.takeMessage(next -> next.hasOutputLost() || next.hasAttemptEnded());
-    }
-    assertThat(message.getOutputLost().getAttempt()).isEqualTo(lostMap);
-    worker.cancelAttempt(reduce);
-    worker.coordinator.takeEnd(reduce);
+    AttemptId reduce = breakDiskAndAwaitLoss(name);
 
     for (int number = 1; number <= 2; number++) { // Without the failure, each disk would get one.
       AttemptId rerun = Fixtures.createAttempt(job, TaskKind.MAP, lostMap.getTaskIndex(), number);
@@ -101,6 +85,19 @@ final class SeveralDisksTest {
       sendLocation(rerun);
     }
     assertRowsAreRight(worker.startAttempt(reduce.toBuilder().setNumber(1000).build()));
+  }
+
+  @Test
+  void deletesAJobFromAFailedDiskOnceItRecovers() throws Exception {
+    breakDiskAndAwaitLoss("data");
+    worker.removeJob(job);
+    // The directories are deleted in order, so the first has then been tried.
+    await().atMost(Duration.ofMinutes(1)).until(() -> !Files.exists(getPaths("extra").directory()));
+
+    Files.delete(directory.resolve("data"));
+    Files.move(directory.resolve("detached"), directory.resolve("data"));
+
+    await().atMost(Duration.ofMinutes(1)).until(() -> !Files.exists(getPaths("data").directory()));
   }
 
   @Test
@@ -155,6 +152,29 @@ final class SeveralDisksTest {
         .extracting(AttemptEnded::getAttempt)
         .containsExactly(survivor);
     assertThat(worker.runMap(job, 1 - survivor.getTaskIndex(), "a\n").hasResult()).isTrue();
+  }
+
+  /** Returns the reducer whose fetch has made the worker report the disk's output as lost. */
+  private AttemptId breakDiskAndAwaitLoss(String name) throws Exception {
+    AttemptId lostMap = findMapOn(name);
+    breakDisk(name);
+    maps.forEach(this::sendLocation);
+    AttemptId reduce = worker.startReduce(job);
+
+    // The reducer may fail with the disk before the worker has noticed, so another one asks.
+    WorkerMessage message =
+        worker.coordinator.takeMessage(next -> next.hasOutputLost() || next.hasAttemptEnded());
+    while (!message.hasOutputLost()) {
+      Thread.sleep(200);
+      reduce = reduce.toBuilder().setNumber(reduce.getNumber() + 1).build();
+      worker.startAttempt(reduce);
+      message =
+          worker.coordinator.takeMessage(next -> next.hasOutputLost() || next.hasAttemptEnded());
+    }
+    assertThat(message.getOutputLost().getAttempt()).isEqualTo(lostMap);
+    worker.cancelAttempt(reduce);
+    worker.coordinator.takeEnd(reduce);
+    return reduce;
   }
 
   /** Every access then fails with an error other than a missing file. */

@@ -15,6 +15,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -28,6 +30,9 @@ final class DiskDriver implements Disks {
   private final DataDirectories disks;
   private final Executor diskThread;
   private final ShuffleDriver shuffle;
+
+  /** Paths whose lookup failed. Each lookup may be slow, so none is repeated on a failed disk. */
+  private final Set<Path> unreachablePaths = ConcurrentHashMap.newKeySet();
 
   DiskDriver(
       EventDispatcher events, DataDirectories disks, Executor diskThread, ShuffleDriver shuffle) {
@@ -88,13 +93,22 @@ final class DiskDriver implements Disks {
 
   /** Returns false if {@code path} may remain. A hung disk deletes it when it recovers. */
   private boolean tryDelete(Path path) {
+    if (disks.getHealth(path).isSuspect() && unreachablePaths.contains(path)) {
+      return false;
+    }
     boolean remains =
         disks.runUnlessHung(
             path,
             () -> {
               disks.deleteRecursively(path);
-              // Every lookup may fail on a failed disk, also for the jobs that never used it.
-              return disks.isOnFailedDisk(path) ? Files.exists(path) : !Files.notExists(path);
+              unreachablePaths.remove(path);
+              if (Files.notExists(path)) {
+                return false;
+              }
+              if (!Files.exists(path)) {
+                unreachablePaths.add(path);
+              }
+              return true;
             });
     return !remains;
   }
