@@ -57,7 +57,7 @@ public record StagingLayout(StoragePath outputDirectory, UUID submissionId) {
     return path.getParent();
   }
 
-  static boolean isRootName(String name) {
+  public static boolean isRootName(String name) {
     return name.startsWith(ROOT_PREFIX)
         && name.substring(ROOT_PREFIX.length()).matches("[0-9a-f-]{36}.*");
   }

@@ -48,6 +48,11 @@ public interface Storage extends AutoCloseable {
     return Optional.empty();
   }
 
+  /** Returns whether {@code path} exists on a local mount that refuses all writes. */
+  default boolean isOnReadOnlyMount(StoragePath path) throws StorageException {
+    return false;
+  }
+
   /**
    * Returns when the content, the attributes or the name of {@code path} last changed, if storage
    * keeps such a time that no user can set.

@@ -79,6 +79,12 @@ public final class StorageOperationRunner {
       staging.requireMounted(stagingOperation.outputIdentity());
       StorageResult result = dispatchOperation(operation, storage, isolatesUsers);
       staging.requireMounted(stagingOperation.outputIdentity());
+      // The mount was writable at the submission, and another coordinator's may still be.
+      if (result instanceof StorageResult.Failed(String message)
+          && storage.isOnReadOnlyMount(
+              StoragePath.parse(stagingOperation.plan().getStagingUri()))) {
+        return new StorageResult.Unavailable("The coordinator's mount is read-only. " + message);
+      }
       return result;
     } catch (StorageException e) {
       return convertFailure(e);

@@ -2,6 +2,8 @@ package dev.millrace.coordinator.server;
 
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
+import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
@@ -128,11 +130,16 @@ final class PathProbes implements AutoCloseable {
             () -> isReachable(uri), Thread.ofPlatform().daemon().name("path-probe")::start));
   }
 
-  /** A refusal is an answer, because this process may lack the rights of the job's user. */
+  /**
+   * A refusal is an answer, because this process may lack the rights of the job's user. A staging
+   * directory must also exist and accept writes, or this process may lack its mount.
+   */
   private boolean isReachable(String uri) {
     try {
-      var _ = storage.findStatus(StoragePath.parse(uri));
-      return true;
+      StoragePath path = StoragePath.parse(uri);
+      boolean exists = storage.findStatus(path).isPresent();
+      return !StagingLayout.isRootName(path.getName())
+          || (exists && !storage.isOnReadOnlyMount(path));
     } catch (StorageException | RuntimeException e) {
       return !(e instanceof StorageUnavailableException);
     }
@@ -147,14 +154,13 @@ final class PathProbes implements AutoCloseable {
                   planning.request().getInputUrisList().stream().limit(1))
               .filter(uri -> uri.startsWith("file:") || uri.startsWith("/"));
       case StorageOperation.CreateStaging staging -> Stream.of(staging.plan().getOutputUri());
-      case StorageOperation.VerifyStaging verification ->
-          Stream.of(verification.plan().getOutputUri());
-      case StorageOperation.AssembleOutput assembly -> Stream.of(assembly.plan().getOutputUri());
-      case StorageOperation.PlanNextStage stage -> Stream.of(stage.plan().getOutputUri());
-      case StorageOperation.PublishOutput publication ->
-          Stream.of(publication.plan().getOutputUri());
-      case StorageOperation.TombstoneOutput tombstone -> Stream.of(tombstone.plan().getOutputUri());
+      case StorageOperation.VerifyStaging verification -> streamUris(verification.plan());
+      case StorageOperation.StagingOperation staging -> streamUris(staging.plan());
       default -> Stream.empty();
     };
+  }
+
+  private static Stream<String> streamUris(JobPlan plan) {
+    return Stream.of(plan.getOutputUri(), plan.getStagingUri());
   }
 }

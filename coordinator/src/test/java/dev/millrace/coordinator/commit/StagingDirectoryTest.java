@@ -15,6 +15,7 @@ import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.storage.ListingScope;
 import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.FileStorage;
 import dev.millrace.storage.pipeline.PipelineGraph;
@@ -76,6 +77,35 @@ class StagingDirectoryTest {
     assertThat(publisher.publishOutput("", 0, 0, Map.of()))
         .isEqualTo(
             isPublished ? new StorageResult.PublishedAndRemoved() : new StorageResult.Tombstoned());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRefusalOfAReadOnlyMountIsAnOutage(boolean isReadOnly) {
+    var refusingStorage =
+        (Storage)
+            Proxy.newProxyInstance(
+                Storage.class.getClassLoader(),
+                new Class<?>[] {Storage.class},
+                (_, method, _) -> {
+                  if (method.getName().equals("isOnReadOnlyMount")) {
+                    return isReadOnly;
+                  }
+                  if (method.getName().equals("exists")) {
+                    return true;
+                  }
+                  throw new StorageException("refused");
+                });
+    JobPlan plan = createPlan().toBuilder().setOutputMount("ext4 at /").build();
+    var assembly =
+        new StorageOperation.AssembleOutput(
+            KEY, plan.getOutputUri(), plan, 0, List.of(), List.of());
+
+    assertThat(runOperation(assembly, refusingStorage))
+        .isEqualTo(
+            isReadOnly
+                ? new StorageResult.Unavailable("The coordinator's mount is read-only. refused")
+                : new StorageResult.Failed("refused"));
   }
 
   @Test
@@ -296,7 +326,10 @@ class StagingDirectoryTest {
   }
 
   private StorageResult runOperation(StorageOperation operation) {
-    var storage = new FileStorage();
+    return runOperation(operation, new FileStorage());
+  }
+
+  private StorageResult runOperation(StorageOperation operation, Storage storage) {
     StoragePath state = StoragePath.of(directory.resolve("state"));
     return new StorageOperationRunner(
             storage,

@@ -6,17 +6,26 @@ import static org.awaitility.Awaitility.await;
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.FileStorage;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class PathProbesTest {
@@ -54,6 +63,49 @@ class PathProbesTest {
       recovery.complete(Optional.empty()); // The operation is now merely long.
       await().forever().until(leader::listUnreachableUris, List::isEmpty);
       result.complete(new StorageResult.Done());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStagingDirectoryIsUnreachableWithoutAWritableMount(
+      boolean isReadOnly, @TempDir Path directory) throws IOException {
+    Path staging = Files.createDirectory(directory.resolve(".millrace-" + new UUID(1, 2)));
+    JobPlan plan =
+        JobPlan.newBuilder()
+            .setOutputUri(StoragePath.of(directory.resolve("output")).toString())
+            .setStagingUri(StoragePath.of(staging).toString())
+            .build();
+    Optional<?> status = new FileStorage().findStatus(StoragePath.of(staging));
+    var faultyStorage =
+        (Storage)
+            Proxy.newProxyInstance(
+                Storage.class.getClassLoader(),
+                new Class<?>[] {Storage.class},
+                (_, method, _) ->
+                    method.getName().equals("findStatus")
+                        ? status.filter(_ -> isReadOnly)
+                        : (Object) isReadOnly);
+    var operation = new StorageOperation.VerifyStaging(JobKey.getDefaultInstance(), plan, "");
+    List<String> uris = List.of(plan.getStagingUri());
+    try (var leader = new PathProbes(CONFIG, faultyStorage);
+        var faultyStandby = new PathProbes(CONFIG, faultyStorage);
+        var standby = new PathProbes(CONFIG, new FileStorage())) {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () -> {
+                leader.watchOperation(operation, () -> new StorageResult.Unavailable("no mount"));
+                return leader.listUnreachableUris();
+              },
+              uris::equals);
+      await()
+          .forever()
+          .until(
+              () -> {
+                assertThat(faultyStandby.reachesAny(uris)).isFalse();
+                return standby.reachesAny(uris);
+              });
     }
   }
 }

@@ -14,11 +14,13 @@ import java.util.List;
 
 /** Classifies the JDK's file system exceptions. */
 final class FileErrors {
+  private static final String READ_ONLY_REASON = "Read-only file system";
+
   /** The JDK exposes these errno values only as their strerror text. */
   private static final List<String> PERMANENT_REASONS =
       List.of(
           "Is a directory",
-          "Read-only file system",
+          READ_ONLY_REASON,
           "File name too long",
           "File too large",
           "Too many levels of symbolic links",
@@ -44,6 +46,11 @@ final class FileErrors {
             : new StorageUnavailableException(reason + ": " + path, cause);
       }
     };
+  }
+
+  /** Returns whether {@code cause} is EROFS. */
+  static boolean isReadOnly(IOException cause) {
+    return IoErrors.getReason(cause).startsWith(READ_ONLY_REASON);
   }
 
   /** Returns whether {@code cause} is ENOTDIR. */

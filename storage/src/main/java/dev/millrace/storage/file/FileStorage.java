@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessMode;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
@@ -118,6 +119,17 @@ public final class FileStorage implements Storage {
       return LocalMounts.findMount(toLocalPath(path));
     } catch (IOException e) {
       throw translateException(path, e);
+    }
+  }
+
+  @Override
+  public boolean isOnReadOnlyMount(StoragePath path) {
+    try {
+      Path localPath = toLocalPath(path);
+      localPath.getFileSystem().provider().checkAccess(localPath, AccessMode.WRITE);
+      return false;
+    } catch (IOException e) {
+      return FileErrors.isReadOnly(e);
     }
   }
 

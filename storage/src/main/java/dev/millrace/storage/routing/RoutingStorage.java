@@ -80,6 +80,11 @@ public final class RoutingStorage implements Storage {
   }
 
   @Override
+  public boolean isOnReadOnlyMount(StoragePath path) throws StorageException {
+    return selectStorage(path).isOnReadOnlyMount(path);
+  }
+
+  @Override
   public Optional<Instant> findChangeTime(StoragePath path) throws StorageException {
     return selectStorage(path).findChangeTime(path);
   }
