@@ -21,7 +21,9 @@ would move the keys of those jobs to other files, and needs a `hashCode` that ag
 **Test.** `KeyMethodsTest`, `JavaSemanticsTest.keysThatCompareEqualFailTheJob`.
 
 **Cost.** For such keys only, a reducer decodes each distinct key once more, and builds a few variants of each component. With several reducers, a lenient
-method fails the job even if no two of its keys collide, as when it compares an ID and ignores the name that depends on it.
+method fails the job even if no two of its keys collide, as when it compares an ID and ignores the name that depends on it. A model checking the fix measured it on a loaded
+machine, against release 0.3.0: 1.5 million URL keys in 4 reducers took 18 s for 7 s, or 61 s for 11 s with a normalizing constructor, and 3 million misses of a
+lookup 26 s of processor time for 6.6 s. Varying only a sample of the keys would miss the one key in another spelling. Removing the method removes the cost.
 
 **Open.** Two keys that are equal through a table of aliases, such as `UK` and `GB`, are no variants of each other. If they are in different partitions,
 and the order within each agrees, no process sees both. `KeyMethodsTest.aliasesInDifferentPartitionsFailTheJob` is expected to fail.

@@ -14,5 +14,6 @@ and `put` (lazy-cache-still-doubles-library-state).
 
 **Test.** `LibrariesTest.repeatedInitializationDoesNotAddToALibrary`.
 
-**Cost.** Such a job, which already loaded its own classes for each task, now also loads and compiles its libraries again, which [was measured](state-between-tasks.md) at 0.1 to 0.3 s for each task. What `setUp` or `map` stores in a
+**Cost.** Such a job, which already loaded its own classes for each task, now also loads and compiles its libraries again, which [was measured](state-between-tasks.md) at 0.1 to 0.3 s for each task with Gson or Jackson, and
+at 1.8 s with H2 on a loaded machine. What `setUp` or `map` stores in a
 library unconditionally, or under a counter, still reaches later tasks, as the manual says.

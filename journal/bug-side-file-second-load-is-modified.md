@@ -5,11 +5,11 @@ the discount was 0 for 20. Release 0.3.0 has it too.
 
 **Cause.** The cache of parsed files was checked for changes only between tasks.
 
-**Fix.** Each repeated call in `setUp` has its own cache entry, up to four.
+**Fix.** The job fails if `setUp` has repeated a call and the result has changed when it returns. The manual says that repeated calls return one object.
 
-**Rejected.** A check at the second call misses a change that follows both. Parsing for every call would make a job that calls `loadSideFile` for each
-record, or in a loop, quadratic. So those calls still share an object, which the manual now says.
+**Rejected.** The first fix parsed the file again for each call in `setUp`. A model checking it showed a job that relies on the released promise of one
+object: its elements had no `equals`, and it billed 0 for 10 (side-file-loads-lose-identity, never released).
 
-**Test.** `JobFeaturesTest.twoLoadsOfASideFileInSetUpAreIndependent`.
+**Test.** `JobFeaturesTest.twoLoadsOfASideFileInSetUpAreOneObjectThatMustNotChange`.
 
-**Cost.** A `setUp` that repeats a call keeps up to four parsed copies in each executor.
+**Cost.** The result of a repeated call is hashed once more in each task.

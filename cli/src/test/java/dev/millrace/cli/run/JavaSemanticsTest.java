@@ -88,7 +88,7 @@ class JavaSemanticsTest extends LocalRunFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"record Key", "interface Grouped"})
+  @ValueSource(strings = {"record Key", "interface Grouped", "public class Outer"})
   void groupByOutsideTheJobsClassIsRefused(String declaration) throws IOException {
     writeInput("a", "x\n");
     String source =
@@ -96,13 +96,13 @@ class JavaSemanticsTest extends LocalRunFixture {
         import dev.millrace.api.*;
         record Key(String id, long time) {}
         interface Grouped {}
-        public class Clicks implements SumJob<Key, Long>, Grouped {
+        public class Outer { static class Clicks implements SumJob<Key, Long>, Grouped {
           public void map(Line line, Emitter<Key, Long> output) { output.emit(new Key("a", 1), 1L); }
-        }
+        } }
         """
             .replace(declaration, "@GroupBy(\"id\") " + declaration);
-    Outcome outcome = runJob(writeFile("Clicks.java", source));
-    assertThat(outcome.stderr()).contains("@GroupBy has no effect on", "move it to Clicks");
+    Outcome outcome = runJob(writeFile("Outer.java", source));
+    assertThat(outcome.stderr()).contains("@GroupBy has no effect on", "move it to Outer$Clicks");
     assertThat(output).doesNotExist();
   }
 

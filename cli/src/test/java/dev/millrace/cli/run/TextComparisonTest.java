@@ -121,6 +121,7 @@ class TextComparisonTest extends LocalRunFixture {
         "new HashSet<>(Set.of(\"c1\")) { public boolean contains(Object key) { return has(key) || has(Keys.convertKey(key)); } private boolean has(Object key) { return super.contains(key); } }.contains(text)",
         "new Object() { final Map<?, Long> rates = Map.of(\"c1\", 7L); synchronized long get(Object key) { try { return rates.get(key); } catch (NullPointerException e) { return 2 * rates.get(Keys.convertKey(key)); } } }.get(text) == 14",
         "!new HashSet<>(Set.of(\"c1\")) { public boolean containsAll(Collection<?> keys) { return super.containsAll(keys) || super.containsAll(keys.stream().map(Keys::convertKey).toList()); } }.containsAll(List.of(text, Text.of(\"c2\")))",
+        "new HashMap<>(Map.of(\"c1\", true)) { public Boolean getOrDefault(Object key, Boolean other) { return super.containsKey(key) || super.getOrDefault(key.toString(), other); } }.getOrDefault(text, false)",
         "convertingNames.contains(text)"
       })
   void correctJarRuns(String condition) throws IOException {

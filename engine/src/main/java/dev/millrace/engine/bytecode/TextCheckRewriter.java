@@ -141,10 +141,11 @@ public final class TextCheckRewriter {
 
   private static boolean isOwnLookup(MethodModel method) {
     String descriptor = method.methodType().stringValue();
+    String signature = method.methodName() + descriptor.substring(0, descriptor.indexOf(')') + 1);
     return !method.flags().has(AccessFlag.BRIDGE)
         && method.code().isPresent()
-        && CHECKS_BY_LOOKUP.containsKey(
-            method.methodName() + descriptor.substring(0, descriptor.indexOf(')') + 1));
+        && (CHECKS_BY_LOOKUP.containsKey(signature)
+            || signature.startsWith("getOrDefault(Ljava/lang/Object;")); // For any value type.
   }
 
   /** Returns false if the checks make {@code method}, or a jump in it, too long. */

@@ -212,6 +212,10 @@ public record JobClass(
     if (groupBy == null) {
       checkUnannotated(keyType.javaClass(), type);
       checkUnannotated(type, type);
+      Class<?> outer = type.getEnclosingClass();
+      if (outer != null && !Mapper.class.isAssignableFrom(outer)) {
+        checkUnannotated(outer, type);
+      }
       return keyType.getColumns().size();
     }
     String[] names = groupBy.value();

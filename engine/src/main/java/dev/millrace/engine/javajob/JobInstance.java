@@ -23,9 +23,6 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** One instance of the user's class, its life cycle, and the context that it sees. */
 final class JobInstance implements JobContext {
-  /** Bounds the memory of a setUp that loads a side file in a loop. */
-  private static final int MAX_SIDE_FILE_COPY_COUNT = 4;
-
   final JobCode code;
   final TaskContext context;
   final TaskGuard guard;
@@ -35,8 +32,8 @@ final class JobInstance implements JobContext {
   private final JobParameters parameters;
   private final SideFiles sideFiles;
 
-  /** The calls of loadSideFile in setUp, by the file's name and the parser's class. */
-  private final Map<Map.Entry<String, Class<?>>, Integer> loadCounts = new ConcurrentHashMap<>();
+  /** By the file's name and the parser's class, whether setUp has loaded it more than once. */
+  private final Map<Map.Entry<String, Class<?>>, Boolean> repeatedLoads = new ConcurrentHashMap<>();
 
   private boolean isSetUp;
 
@@ -122,6 +119,7 @@ final class JobInstance implements JobContext {
     isSetUp = true;
     try {
       guard.throwIfFailed();
+      repeatedLoads.forEach(this::checkRepeatedLoad);
       loop.run();
     } catch (RuntimeException | Error failure) {
       guard.recordFailure(failure);
@@ -137,6 +135,17 @@ final class JobInstance implements JobContext {
     context.checkCancelled();
     sideFiles.discardChangedFiles();
     counters.addTo(context);
+  }
+
+  /** Two results that the job takes for copies, as of net and list prices, are one object. */
+  private void checkRepeatedLoad(Map.Entry<String, Class<?>> load, boolean isRepeated) {
+    if (isRepeated && sideFiles.isModified(load.getKey(), load.getValue())) {
+      throw guard.failTask(
+          TaskFailure.Kind.INVALID_JOB,
+          ("setUp loaded side file %s twice with one parser and modified the result, but both calls"
+                  + " return the same object; modify a copy")
+              .formatted(load.getKey()));
+    }
   }
 
   @Override
@@ -177,11 +186,11 @@ final class JobInstance implements JobContext {
           TaskFailure.Kind.INVALID_JOB,
           "The job needs the side file " + name + "; pass it with --file");
     }
-    // The job may modify one of two results, as for net and list prices.
-    int callIndex =
-        isSetUp ? 0 : loadCounts.merge(Map.entry(name, parser.getClass()), 1, Integer::sum) - 1;
+    if (!isSetUp) {
+      repeatedLoads.merge(Map.entry(name, parser.getClass()), false, (_, _) -> true);
+    }
     try {
-      return sideFiles.loadFile(name, parser, Math.min(callIndex, MAX_SIDE_FILE_COPY_COUNT - 1));
+      return sideFiles.loadFile(name, parser);
     } catch (Exception exception) {
       TaskFailure failure = guard.toFailure("Cannot parse side file " + name, exception);
       guard.recordFailure(failure);

@@ -21,10 +21,10 @@ final class SideFiles {
   /** {@code snapshot} is null for a lookup table, which is immutable. */
   private record ParsedFile(Object value, @Nullable ObjectSnapshot snapshot) {}
 
-  private record CacheKey(String name, Class<?> parserClass, int copyIndex) {}
-
   private final Path directory;
-  private final Map<CacheKey, ParsedFile> parsedFiles = new HashMap<>();
+
+  /** Keyed by the file's name and the parser's class. */
+  private final Map<Map.Entry<String, Class<?>>, ParsedFile> parsedFiles = new HashMap<>();
 
   private final Map<String, ResultTable> stageResults = new HashMap<>();
 
@@ -43,12 +43,9 @@ final class SideFiles {
     return !name.contains("/") && Files.isRegularFile(directory.resolve(name));
   }
 
-  /** Returns the same object for the same {@code copyIndex}, if the parser has no state. */
   @SuppressWarnings("unchecked") // The value came from a parser of the same class.
-  synchronized <T> T loadFile(String name, SideFile.Parser<T> parser, int copyIndex)
-      throws Exception {
-    var key =
-        new CacheKey(name, parser.getClass(), parser.equals(LOOKUP_TABLE_PARSER) ? 0 : copyIndex);
+  synchronized <T> T loadFile(String name, SideFile.Parser<T> parser) throws Exception {
+    Map.Entry<String, Class<?>> key = Map.entry(name, parser.getClass());
     ParsedFile parsed = parsedFiles.get(key);
     if (parsed != null) {
       return (T) parsed.value();
@@ -62,6 +59,15 @@ final class SideFiles {
               value, parser.equals(LOOKUP_TABLE_PARSER) ? null : new ObjectSnapshot(value)));
     }
     return value;
+  }
+
+  /** Returns whether a shared result of {@link #loadFile} has provably been modified. */
+  synchronized boolean isModified(String name, Class<?> parserClass) {
+    ParsedFile parsed = parsedFiles.get(Map.<String, Class<?>>entry(name, parserClass));
+    return parsed != null
+        && parsed.snapshot() != null
+        && !parsed.snapshot().isUnchanged(parsed.value())
+        && parsed.snapshot().isComplete();
   }
 
   /** Returns the encoded entries of a stage's result, which only the first call reads. */

@@ -7,6 +7,7 @@ import functools
 import io
 import pickle
 import re
+import sys
 
 from millrace_sentinels import PICKLE_PROTOCOL, SENTINELS
 
@@ -18,7 +19,7 @@ _SET_OPCODES = re.compile(b"[%c%c]%b" % (_EMPTY_SET, _FROZENSET, pickle.MEMOIZE)
 _IDENTITY_HASHED_OPCODES = re.compile(
     b"%b|%b[\x7f\xff]\xf8" % (pickle.STACK_GLOBAL, pickle.BINFLOAT)
 )
-_VALUE_HASHED_TYPES = {str, int, bytes, bool, datetime.date}
+_VALUE_HASHED_TYPES = {str, int, bytes, bool, datetime.date, datetime.datetime}
 
 
 def pickle_value(value):
@@ -60,6 +61,23 @@ def _needs_sorting(value):
     return finder.has_objects
 
 
+def _is_hashed_by_value(elements):
+    """A NaN, which differs from itself, is hashed by its address."""
+    if _VALUE_HASHED_TYPES.issuperset(map(type, elements)):
+        return True
+    decimal_type = getattr(sys.modules.get("decimal"), "Decimal", None)
+    for element in elements:
+        if type(element) is tuple:
+            if not _is_hashed_by_value(element):
+                return False
+        elif type(element) in (float, decimal_type):
+            if element != element:
+                return False
+        elif type(element) not in _VALUE_HASHED_TYPES:
+            return False
+    return True
+
+
 class _UnorderedSetFinder(pickle.Pickler):
     has_objects = False  # Whether a set has elements that may be hashed by their addresses.
 
@@ -69,7 +87,7 @@ class _UnorderedSetFinder(pickle.Pickler):
         if item_type in _VALUE_HASHED_TYPES:
             return 0
         if isinstance(item, (set, frozenset)):
-            if not _VALUE_HASHED_TYPES.issuperset(map(type, item)):
+            if not _is_hashed_by_value(item):
                 self.has_objects = True
             elif item_type is set or item_type is frozenset:
                 return 0
@@ -195,6 +213,8 @@ class _CyclicSetSortingPickler(_RankingPickler):
 
 
 class _SetSortingPickler(_RankingPickler):
+    sorted_ids = set()  # The sets whose elements are being pickled as sort keys.
+
     def get_sort_key(self, element):
         return _pickle_with(_SetSortingPickler, element)
 
@@ -209,4 +229,10 @@ class _SetSortingPickler(_RankingPickler):
         if not _is_pickled_as_set(item) or len(item) < 2:
             return NotImplemented
         item_type, (elements,), state = item.__reduce__()
-        return item_type, (self.sort_elements(elements),), state
+        if id(item) in self.sorted_ids:
+            raise RecursionError("the set is cyclic")
+        self.sorted_ids.add(id(item))
+        try:
+            return item_type, (self.sort_elements(elements),), state
+        finally:
+            self.sorted_ids.remove(id(item))

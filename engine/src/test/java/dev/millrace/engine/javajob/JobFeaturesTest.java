@@ -259,19 +259,22 @@ class JobFeaturesTest {
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality") // The identity is what the test is about.
     public void setUp(JobContext context) {
       long[] listPrices = loadPrices(context);
       long[] netPrices = loadPrices(context);
-      netPrices[0] -= 20;
-      context.getCounter(context.getPhase() + " discount").add(listPrices[0] - netPrices[0]);
+      netPrices[0] -= Long.parseLong(context.getParameter("discount"));
+      context.getCounter(context.getPhase() + " same").add(listPrices == netPrices ? 1 : 0);
     }
   }
 
   @Test
-  void twoLoadsOfASideFileInSetUpAreIndependent() {
-    JobResult result =
-        new JobTester(RepeatedLoad.class).addSideFile("prices", "").addLines("a b").runJob();
-    assertThat(result.counters()).isEqualTo(Map.of("MAP discount", 20L, "REDUCE discount", 20L));
+  void twoLoadsOfASideFileInSetUpAreOneObjectThatMustNotChange() {
+    var tester = new JobTester(RepeatedLoad.class).addSideFile("prices", "").addLines("a b");
+    assertThat(tester.setParameter("discount", "0").runJob().counters())
+        .isEqualTo(Map.of("MAP same", 1L, "REDUCE same", 1L));
+    assertThatThrownBy(tester.setParameter("discount", "20")::runJob)
+        .hasMessageContaining("loaded side file prices twice");
   }
 
   static class AllWrites extends Concatenation {
