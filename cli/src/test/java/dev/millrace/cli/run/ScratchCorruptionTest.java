@@ -53,12 +53,38 @@ class ScratchCorruptionTest extends LocalRunFixture {
   }
 
   @Test
-  @ExpectedFailure(bug = "corrupt-scratch-file-commits", message = "exit code for a wrong rate")
   void aTemporaryChangeOfAnArchiveFailsTheTask() throws IOException {
     writeInput("a", "a\n");
     String mapper =
         "f=rates.zip/rate; touch -r $f time; printf 7 >$f; cat - $f; printf 3 >$f; touch -r time $f";
     assertThat(runJob("--mapper", mapper, "--archive", writeArchive()).exitCode())
+        .as("exit code for a wrong rate")
+        .isNotZero();
+  }
+
+  @Test
+  void commandMayChangeModesAndAddLinksAndFilesInAnArchive() throws IOException {
+    writeInput("a", "a\n");
+    String mapper =
+        "d=rates.zip/; chmod -R u+w $d; ln $d/rate $d/link; echo >$d/new; rm $d/link $d/new; cat - $d/rate";
+    assertThat(computeParts("--mapper", mapper, "--archive", writeArchive(), "--reducers=0"))
+        .containsExactly("a\n3\n");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "corrupt-scratch-file-commits", message = "exit code for a wrong rate")
+  void aTemporaryChangeInALargeTreeFailsTheTask() throws IOException {
+    writeInput("a", "a\n");
+    Path archive = directory.resolve("tree.zip");
+    try (var zip = new ZipOutputStream(Files.newOutputStream(archive))) {
+      for (int index = 100; index < 400; index++) {
+        zip.putNextEntry(new ZipEntry(index + "/rate"));
+        zip.write('3');
+      }
+    }
+    String mapper =
+        "f=tree.zip/399/rate; touch -r $f time; printf 7 >$f; cat - $f; printf 3 >$f; touch -r time $f";
+    assertThat(runJob("--mapper", mapper, "--archive", archive).exitCode())
         .as("exit code for a wrong rate")
         .isNotZero();
   }

@@ -32,6 +32,7 @@ import org.apache.commons.compress.compressors.CompressorException;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.function.Uncheck;
+import org.jspecify.annotations.Nullable;
 
 /** The files of a zip or tar archive in a temporary directory, with their modes and links. */
 final class UnpackedArchive {
@@ -50,6 +51,7 @@ final class UnpackedArchive {
 
   private final byte[] buffer = new byte[64 << 10];
   private final FileChecksums checksums = new FileChecksums();
+  private @Nullable WriteWatcher watcher;
   private long totalBytes;
   private int entryCount;
 
@@ -68,6 +70,7 @@ final class UnpackedArchive {
     boolean isComplete = false;
     try {
       result.addEntries(archive);
+      result.watcher = new WriteWatcher(result.statesByPath.keySet());
       isComplete = true;
       return result;
     } catch (UncheckedIOException e) {
@@ -97,11 +100,15 @@ final class UnpackedArchive {
         .filter(entry -> !findState(entry.getKey()).equals(Optional.of(entry.getValue())))
         .map(Map.Entry::getKey)
         .findAny()
+        .or(() -> Optional.ofNullable(watcher).flatMap(WriteWatcher::takeChangedFile))
         .or(() -> checksums.findChangedFile(checkingTask))
         .map(directory::relativize);
   }
 
   void deleteFiles() {
+    if (watcher != null) {
+      watcher.close();
+    }
     FileUtils.deleteQuietly(directory.toFile());
   }
 
