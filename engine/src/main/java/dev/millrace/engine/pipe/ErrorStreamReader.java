@@ -32,6 +32,9 @@ final class ErrorStreamReader {
   private static final Pattern FINAL_COUNTER =
       Pattern.compile(COUNTER_PREFIX + "[^,]*,[^,]*,\\s*[-+]?\\d+\\s*$");
 
+  private static final Pattern INTERRUPTED_COUNTER =
+      Pattern.compile(COUNTER_PREFIX + "[^,]*,[^,]*,[-+]?\\d+(?=" + REPORTER_PREFIX + ")");
+
   /** Receives what supervisor.sh reports. */
   interface ExitListener {
     void handleExit(int status, long processGroupId);
@@ -41,6 +44,12 @@ final class ErrorStreamReader {
   private final ExitListener exitListener;
   private final Deque<String> tail = new ArrayDeque<>();
   private final StringBuilder logText = new StringBuilder();
+
+  /** The line feeds that have not yet followed counters which another counter interrupted. */
+  private long missingLineFeedCount;
+
+  /** Whether the previous line was empty, and counted as one of those. */
+  private boolean hasTakenLineFeed;
 
   ErrorStreamReader(TaskContext context, ExitListener exitListener) {
     this.context = context;
@@ -56,6 +65,8 @@ final class ErrorStreamReader {
       int start = 0;
       for (int end; (end = Bytes.findByte(buffer, start, limit, (byte) '\n')) < limit; ) {
         handleLine(new String(buffer, start, end - start, UTF_8));
+        hasTakenLineFeed = end == start && missingLineFeedCount > 0;
+        missingLineFeedCount -= hasTakenLineFeed ? 1 : 0;
         start = end + 1;
       }
       if (limit - start == buffer.length) {
@@ -68,6 +79,12 @@ final class ErrorStreamReader {
     }
     handleLine(new String(buffer, 0, limit, UTF_8));
     flushLog();
+    if (missingLineFeedCount > 0) {
+      throw new TaskFailure(
+          TaskFailure.Kind.USER_CODE,
+          "Two counters shared a line of stderr, and the first one's line never ended; end each with a"
+              + " line feed, and write it at once");
+    }
   }
 
   /** Returns the last log lines, each indented after a line break. */
@@ -76,6 +93,15 @@ final class ErrorStreamReader {
   }
 
   private void handleLine(String line) {
+    // Two stages that write a counter and its line feed separately, as awk does, share a line.
+    Matcher interrupted = INTERRUPTED_COUNTER.matcher(line);
+    if (interrupted.lookingAt()) {
+      do {
+        addToCounter(interrupted.group());
+        missingLineFeedCount++;
+      } while (interrupted.region(interrupted.end(), line.length()).lookingAt());
+      line = line.substring(interrupted.regionStart());
+    }
     int counterStart = line.indexOf(COUNTER_PREFIX);
     if (counterStart > 0) {
       String prefix = line.substring(0, counterStart);
@@ -99,6 +125,7 @@ final class ErrorStreamReader {
       }
       Matcher exit = EXIT.matcher(line);
       if (exit.matches()) {
+        missingLineFeedCount += hasTakenLineFeed ? 1 : 0; // That one was supervisor.sh's own.
         flushLog();
         exitListener.handleExit(Integer.parseInt(exit.group(1)), Long.parseLong(exit.group(2)));
         return;

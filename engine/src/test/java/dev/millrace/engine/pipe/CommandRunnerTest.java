@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -383,6 +384,38 @@ class CommandRunnerTest {
     remainingLineCount = 3;
     runCommand("dd bs=1M count=1 status=none; echo -; cat");
     assertThat(output.bytes.toString(UTF_8)).isEqualTo("x\nx\n-\nx\n");
+  }
+
+  @Test
+  void countersOfTwoStagesMayShareALine() {
+    remainingLineCount = 20_000;
+    String stage = "awk '{ print \"reporter:counter:g,%s,1\" > \"/dev/stderr\"; print }'";
+    runCommand(
+        "printf 'reporter:counter:g,a,2reporter:counter:g,b,3\\n\\n' >&2; "
+            + stage.formatted("a")
+            + " | "
+            + stage.formatted("b"));
+    assertThat(context.getCounters().getTotals()).isEqualTo(Map.of("g.a", 20_002L, "g.b", 20_003L));
+  }
+
+  @Test
+  void counterWhoseAmountAnotherOneInterruptsFails() {
+    assertThatThrownBy(
+            () -> runCommand("cat; printf 'reporter:counter:g,a,1reporter:counter:g,b,3\\n2\\n' >&2"))
+        .hasMessageContaining("shared a line");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "streaming-counters-interleave", message = "totals of two writers")
+  void countersThatTwoStagesWriteInPiecesAreCounted() {
+    // The pipe and the FIFO order the three writes.
+    runCommand(
+        "cat >/dev/null; mkfifo ready;"
+            + " { printf reporter:cou >&2; echo; read -r <ready; echo nter:g,a,1 >&2; }"
+            + " | { read -r; echo progress >&2; echo >ready; }");
+    assertThat(context.getCounters().getTotals())
+        .as("totals of two writers")
+        .isEqualTo(Map.of("g.a", 1L));
   }
 
   @Test
