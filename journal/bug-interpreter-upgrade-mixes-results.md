@@ -9,21 +9,24 @@ versions.
 
 - the feature release of Java or Python. Patch releases are not compared, so that workers can be patched one at a time;
 - the checksum of each installed program that a streaming command names, taken before and after the command;
-- the checksum of each installed module that a Python job imports.
+- the checksum of each installed module that a Python job imports;
+- the checksum of each data file that a command only reads, after `<` or with `cat`, `join`, `awk` and the like, or that a Python job opens without writing it.
 
-Binaries, interpreters, sourced files and `site-packages` are compared only within a host, because hosts may have different builds. The operating
+Binaries, interpreters, sourced files, data files and `site-packages` are compared only within a host, because hosts may have different builds. The operating
 system's files are not compared, so that a security patch fails no job.
 
 **Rejected.** Hashing the command's first word would miss this case, in which the program is a later word. Hashing every file that a command names
 would fail one that appends to a log.
 
 **Test.** `CommitTest.resultsOfTwoRuntimeVersionsNeverCommit`, `StreamingJobTest.programThatChangesBetweenTasksDoesNotCommit` and
-`installedScriptThatChangesFailsTheJob`, `PythonSemanticsTest.installedModuleThatChangesFailsTheJob`.
+`installedScriptThatChangesFailsTheJob`, `dataFileThatACommandNamesAndThatChangesFailsTheJob`,
+`PythonSemanticsTest.installedModuleThatChangesFailsTheJob` and `dataFileThatAnotherProcessChangesFailsTheJob`.
 
 **Cost.** A path and 9 bytes in each winner's log record for each program or module, of which a Python task reports at most 100. Workers with
-different releases, or different content in a script, now fail a job.
+different releases, or different content in a script, now fail a job. So does a data file that changes, even in rows that the job ignores.
+A Python task reads each such file once more.
 
-**Open.** A program can open any file of its machine. Only tracing its system calls would show which, and even then not whether a file that changes
+**Open.** A streaming program, or a native library in Python, can open any file of its machine, and a command can write a file that it reads. Only tracing its system calls would show which, and even then not whether a file that changes
 is an input or a log. `StreamingJobTest.fileThatAProgramReadsAndThatChangesDoesNotCommit` is expected to fail.
 
 **Later finds**, by models checking the fix. installed-script-after-cd-mixes-results: `cd /opt/app && ./normalize` and `timeout 60 normalize` were not compared, because

@@ -437,6 +437,29 @@ class PythonSemanticsTest extends LocalRunFixture {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"'os.system(f\"echo {line} >{PATH}; sleep 0.05\")', 1", "PATH.write_text(line), 0", "pass, 0"})
+  void dataFileThatAnotherProcessChangesFailsTheJob(String update, int expectedExitCode)
+      throws IOException {
+    writeInput("a", "4\n5\n6\n");
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            import os, pathlib, pickle
+            PATH = pathlib.Path("%s")
+            class Reader:
+                open_file = pickle.loads(pickle.dumps(open))
+            def map(line):
+                yield line, Reader().open_file(PATH, encoding="ascii").read().strip()
+                %s
+            """
+                .formatted(writeFile("rate", "3"), update));
+    Outcome outcome = runJob(job, "--reducers=0", "--split-size=2");
+    assertThat(outcome.exitCode()).as(outcome.stderr()).isEqualTo(expectedExitCode);
+    assertThat(outcome.stderr().contains("rate changed while")).isEqualTo(expectedExitCode != 0);
+  }
+
   @Test
   void globalThatMapChangesArrivesWithItsEmittedState() throws IOException {
     Path job =

@@ -90,6 +90,7 @@ final class ShellSyntax {
   private final List<Command> drainedStages = new ArrayList<>();
   private final List<Integer> testOffsets = new ArrayList<>();
   private final List<Substitution> substitutions = new ArrayList<>();
+  private final List<String> redirectedInputs = new ArrayList<>();
   private final List<Job> jobs = new ArrayList<>();
   private final List<Job> awaitedJobs = new ArrayList<>();
   private final Body body;
@@ -135,6 +136,11 @@ final class ShellSyntax {
   /** Lists inner ones first. */
   List<Substitution> getSubstitutions() {
     return substitutions;
+  }
+
+  /** Returns the word after each {@code <}, with its quotes. */
+  List<String> getRedirectedInputs() {
+    return redirectedInputs;
   }
 
   List<Job> getJobs() {
@@ -348,6 +354,8 @@ final class ShellSyntax {
       String operator = scanner.readToken(REDIRECTION);
       if (operator.matches("[^<]*<<-?")) {
         scanner.readHereDocumentDelimiter(operator.endsWith("-"));
+      } else if (operator.matches("\\d*<")) {
+        redirectedInputs.add(scanner.readWord());
       } else {
         scanner.readWord();
       }

@@ -1,6 +1,7 @@
 """Identifies the installed modules that a task imports, so that no job mixes two versions."""
 
 import binascii
+import io
 import os
 import sys
 
@@ -24,7 +25,7 @@ class InstalledModules:
             is_versioned = "." in name and _get_attribute(name.partition(".")[0], "__version__")
             if len(self.versions) < _MAX_VERSION_COUNT and not is_versioned and _is_installed(path):
                 try:
-                    with open(path, "rb") as file:
+                    with io.FileIO(path) as file:  # The hook of open would take it for data.
                         content = file.read()
                 except OSError:  # As for a module in a zip file.
                     continue
