@@ -12,6 +12,8 @@ job's own interpreter.
 one in `typing`, which a `.pth` file had imported. Turning off address randomization would weaken every task. The first fix used `ctypes`,
 which an interpreter built without libffi lacks. For a streaming job's own interpreter, a `sitecustomize` module on `PYTHONPATH` was tried. It runs
 after the `.pth` files: once `ctypes` had been imported, a dict that held `None` no longer found it. `python3 -I` and a command's own `PYTHONPATH` skipped it.
+A module named `encodings` on `PYTHONPATH` was tried next, because Python imports that before `site`. It gave `None` the hash 0 on 3.11.2 and 3.11.7, except
+under `-I` and `-E`. But any value of that variable breaks ordinary commands: `PYTHONPATH=${PYTHONPATH:-lib} python3 job.py` no longer found its modules.
 
 **Test.** `PythonSemanticsTest.hashOfNoneIsTheSameInEveryProcess` and `hashOfNoneIsFixedWithoutCtypes`.
 

@@ -438,7 +438,11 @@ class PythonSemanticsTest extends LocalRunFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"'os.system(f\"echo {line} >{PATH}; sleep 0.05\")', 1", "PATH.write_text(line), 0", "pass, 0"})
+  @CsvSource({
+    "'os.system(f\"echo {line} >{PATH}; sleep 0.05\")', 1",
+    "PATH.write_text(line), 0",
+    "pass, 0"
+  })
   void dataFileThatAnotherProcessChangesFailsTheJob(String update, int expectedExitCode)
       throws IOException {
     writeInput("a", "4\n5\n6\n");

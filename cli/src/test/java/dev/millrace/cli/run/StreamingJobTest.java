@@ -223,7 +223,8 @@ class StreamingJobTest extends LocalRunFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"paste - %s", "awk 1 '%s' -", "cat; while read -r a; do echo $a; done <%s"})
+  @ValueSource(
+      strings = {"paste - %s", "awk 1 '%s' -", "cat; while read -r a; do echo $a; done <%s"})
   void dataFileThatACommandNamesAndThatChangesFailsTheJob(String reader) throws IOException {
     writeInput("a", "c1\nc1\n");
     Path rate = writeFile("rate", "3\n");

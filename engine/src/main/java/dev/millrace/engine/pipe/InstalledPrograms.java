@@ -22,10 +22,10 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 
 /**
- * The checksums of the programs and data files that a job's commands name, but the job does not ship. A script
- * must be the same on all hosts. A binary or an interpreter may be built for its host, and a
- * sourced file may configure it, so those must only stay the same there. The operating system's own
- * may be patched.
+ * The checksums of the programs and data files that a job's commands name, but the job does not
+ * ship. A script must be the same on all hosts. A binary or an interpreter may be built for its
+ * host, and a sourced file may configure it, so those must only stay the same there. The operating
+ * system's own may be patched.
  */
 public final class InstalledPrograms {
   private static final Pattern SYSTEM_FILE =

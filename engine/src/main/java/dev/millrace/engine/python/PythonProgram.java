@@ -230,7 +230,9 @@ public final class PythonProgram implements JobProgram {
         });
     for (String version : output.getRuntimeVersions()) {
       if (version.startsWith(DATA_VERSION_PREFIX)) {
-        files.getInstalledPrograms().addDataVersion(version.substring(DATA_VERSION_PREFIX.length()));
+        files
+            .getInstalledPrograms()
+            .addDataVersion(version.substring(DATA_VERSION_PREFIX.length()));
       } else {
         files.getInstalledPrograms().addVersion(version);
       }

@@ -401,7 +401,8 @@ class CommandRunnerTest {
   @Test
   void counterWhoseAmountAnotherOneInterruptsFails() {
     assertThatThrownBy(
-            () -> runCommand("cat; printf 'reporter:counter:g,a,1reporter:counter:g,b,3\\n2\\n' >&2"))
+            () ->
+                runCommand("cat; printf 'reporter:counter:g,a,1reporter:counter:g,b,3\\n2\\n' >&2"))
         .hasMessageContaining("shared a line");
   }
 
