@@ -9,5 +9,6 @@ Found by a model testing the fixes of formats.
 - **Rejected.** Quoting all such values would change them for `cut` and for jobs that read TSV by index. Quoting the name only if a value needs it gives concatenated parts two spellings of the header, of which the second is read as a record; TSV had that bug for nulls and empty text.
 - **Failed attempt.** Taking any quoted word for the header mapped the real header below the title `"Report"` as a record. A model testing this fix found that, as the case quoted-title-makes-header-a-record.
   The rule now holds only for bytes that Millrace writes: a name in lower case, LF line ends, and no bare tab or, in CSV, comma. `AmbiguousLinesTest.quotedTitleThatMillraceNeverWritesIsSkipped` shows it.
+  Above values without delimiters a word in any case counts, or `"Country"` above an empty text would need an option; the same model found that, as the case own-capitalized-column-is-refused.
 - **Test.** `OutputColumnsTest.onlyColumnWithDelimitersIsReadBackByAJobThatMapsLines` and `partsOfOneOptionalColumnHaveOneHeader`; `AmbiguousLinesTest.onlyColumnMayHoldDelimiters`, `unquotedNameDirectlyAboveDelimitersNeedsAnOption` and `titleUnlikeTheNameOfAnOnlyColumnIsSkipped`.
 - **Cost.** The first line of such a TSV output changes. A title of one word in lower case, directly above a table, needs `--header-line` in a job that maps lines, except with tabs or with commas in declared CSV.

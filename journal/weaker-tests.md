@@ -1,7 +1,7 @@
 # Tests that had become weaker
 
 Eight groups of tests lost assertions or inputs between releases 0.2.0 and 0.3.0. A model compared each with the commit that weakened it.
-An expected failure below shows a missed speed or accuracy target, and no wrong result.
+An expected failure below shows a missed speed or accuracy target or a missing refusal, and no wrong result.
 
 | Group, and the commit | Verdict | Tests |
 |---|---|---|
@@ -9,7 +9,7 @@ An expected failure below shows a missed speed or accuracy target, and no wrong 
 | The disk that turns slow, deee3803 and c8426562 | **Expected failure,** with the original assertion of one suspect worker. The bound on the job's time is unchanged, and passes | [`DiskBoundTest.aDiskThatTurnsSlowWhileReducersWriteMakesItsWorkerSuspect`](bug-slow-output-disk-not-suspect.md) |
 | Merged outputs, 048893b7: 128 reducers became 520 | **Replaced.** The original waited for a merge that a worker may abandon. One test keeps that wait with 520 reducers, and one keeps the 128 without it. Both check all promises | `ScenarioIT.s1WorkerDiesAfterSomeReducersHaveFetchedItsMergedOutputs`, `s1WorkerDiesWhileItsMergeRacesTheFetches` |
 | The worker simulation, 3dcdec99 and d21bfe93 | `hasEndedAll` is **restored**: `NOTHING_LEAKS` requires that cancelled groups stop. The 10 s exemption of `NO_IDLE_SLOT` is an **expected failure**. Two exemptions remain, for slots that are not idle: an executor still runs a cancelled group for up to 300 ms, or the worker has its limit of executors | `WorkerSimulationTest.invariantsHoldUnderRandomFaults`, [`aCancelledGroupDelaysItsOwnJobNoLongerThanOthers`](bug-cancelled-attempt-delays-own-job.md) |
-| CSV inputs, 04341012 | **Restored,** with every input and both jobs. Two inputs that were refused are now read, and their rows are asserted: a record of several lines that the first rows show, and a quote that never closes | `JobFailuresTest.lineBreakInCsvFieldIsNeverMisread`, `csvMethodFailsTheJobIfTheFirstRowsAreNotCsv`, `firstRowsShowThatALogIsCsv`; `MultiLineCsvTest.unbalancedQuoteIsRefusedInAFileThatIsNotReadAsCsv`, `strayQuotesInALogAndCompleteRecordsAreAccepted`, `recordOfSeveralLinesStaysWholeHoweverTheJobParsesIt`, `quoteLongBeforeTheFirstCsvCallHidesNoLine` |
+| CSV inputs, 04341012 | **Restored,** with every input and both jobs, except that four inputs with an unbalanced quote are an [**expected failure**](bug-text-csv-method-accepts-unbalanced-quote.md) for the job that calls only `Text.splitCsv`. Two inputs that were refused are now read, and their rows are asserted: a record of several lines that the first rows show, and a quote that never closes | `JobFailuresTest.lineBreakInCsvFieldIsNeverMisread`, `csvMethodFailsTheJobIfTheFirstRowsAreNotCsv`, `firstRowsShowThatALogIsCsv`; `MultiLineCsvTest.unbalancedQuoteIsRefusedInAFileThatIsNotReadAsCsv`, `strayQuotesInALogAndCompleteRecordsAreAccepted`, `recordOfSeveralLinesStaysWholeHoweverTheJobParsesIt`, `quoteLongBeforeTheFirstCsvCallHidesNoLine` |
 | Verification, 44cec11c; estimates, 0bd40f92 | Three of four shapes of the first and two of the second are **restored**, and the others are **expected failures**. The original required one second attempt in a job. Large tasks now verify a prefix instead, so the test requires either kind in each stage | `VerificationTest.theSampleDelaysNothingWithSmallPartitions`, [`theSampleDelaysNothingAfterAShortWaveOfMaps`](bug-sample-adds-reduce-wave.md); `EndEstimateTest.everyEstimateOfAFirstRunIsCloseToItsEnd`, [`everyEstimateOfAFirstRunWithUnusualReducersIsCloseToItsEnd`](bug-first-run-estimate-inexact.md) |
 | Placement, 9430c5bf and fee2adab | **Expected failures,** with the original assertions | [`HostTest.mapsThatHaveLostAReplicaRunFirst`](bug-placement-ignores-recent-faults.md), `aMapWhoseOnlyReplicaIsBehindASlowLinkRunsOnThatHost`, `aRestartedWorkerHelpsWithALongStageButNotWithItsLastWave` |
 | Prefix verification, which skipped itself under load | **Restored, with the system fixed.** It has no assumption, and also passes with a pause in each run | `PrefixVerifierTest.oneRowThatAgreesByChanceDoesNotVerifyAReducer` |

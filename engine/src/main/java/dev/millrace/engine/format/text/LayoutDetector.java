@@ -47,6 +47,7 @@ final class LayoutDetector {
   private static final Pattern NUMBER_WITH_COMMAS =
       Pattern.compile("[-+]?\\d[^,;|\\t]*(,\\d{3})*,\\d[^,;|\\t]*");
 
+  private static final Pattern QUOTED_WORD = Pattern.compile("\"([\\p{L}\\p{N}_]+)\"");
   private static final Pattern MISSING_VALUE = Pattern.compile("(?i)n/?a|none|-");
   private static final Pattern JSON_START = Pattern.compile("\\s*(\\{|\\[\\s*(\\{|$))");
   private static final Pattern DELIMITING_COMMA = Pattern.compile("(?<!\\d),(?! )|,(?![\\d ])");
@@ -324,13 +325,12 @@ final class LayoutDetector {
    * header.
    */
   private boolean isBelowQuotedName(SampleRow row) {
-    String firstLine = sample.getLineText(0);
+    Matcher name = QUOTED_WORD.matcher(sample.getLineText(0));
     return row.line[0] != '"'
-        && (row.getWidth() == 1 || mayOccurUnquoted(row.delimiter))
-        && firstLine.length() > 2
-        && firstLine.startsWith("\"")
+        && name.matches()
         && sample.bytes()[sample.findNextLine(0) - 2] == '"'
-        && HeaderPattern.isLowerCaseName(firstLine.substring(1, firstLine.length() - 1));
+        && (row.getWidth() == 1
+            || (mayOccurUnquoted(row.delimiter) && HeaderPattern.isLowerCaseName(name.group(1))));
   }
 
   /** Returns whether a value of a single column needs no quotes for {@code delimiter}. */

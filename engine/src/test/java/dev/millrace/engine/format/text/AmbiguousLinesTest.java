@@ -413,6 +413,13 @@ class AmbiguousLinesTest {
     assertThat(tester.runJob().getRows()).isEqualTo(rows.lines().toList());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\"\"\nDE\nUS\n", "\nDE\nUS\n", "unknown\n1\n2\n"})
+  void quotedWordInAnyCaseIsTheHeaderOfOneColumn(String rows) {
+    JobTester tester = createTester(PrintLines.class, "a", "\"Key\"\n" + rows).enableHeader();
+    assertThat(tester.runJob().getRows()).isEqualTo(rows.strip().lines().toList());
+  }
+
   @Test
   void unquotedNameDirectlyAboveDelimitersNeedsAnOption() {
     String content = "key\nc1|unknown\nc2|5\nc3|7\nc4|9\n";
