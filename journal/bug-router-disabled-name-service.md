@@ -7,11 +7,12 @@ A model testing storage then found that a mount point with one destination, belo
 `NoLocationException`, which Millrace took for a path outside all mounts.
 
 **Fix.** That exception is an outage if it names one of Hadoop's resolvers, which throw `RouterResolveException` for an unmounted path.
+The search for a table's markers in an input's ancestors ignores it. At first it did not, and a healthy mount point below a disabled one waited (`disabled-parent-mount-stops-healthy-input`).
 
 **Open.** Nothing shows a disabled destination while another one remains. In the source of Hadoop 3.5, each call of the client protocol takes its name services from `getLocationsForPath` or `getNamespaces`,
 and both omit disabled ones. The one exception, `getMountPointStatus`, adds up the children of the mount point itself, and ignores a NameNode that does not answer. With that NameNode stopped, every reply
 therefore equals that of a Router whose mount point has only the other destinations, and whose input is complete. The list of disabled name services is in the Router's administration interface, whose address a URI does not give.
 
-**Test.** `FederationTest.aMountPointWhoseNameServicesAreAllDisabledIsUnavailable`. `refusesAnInputWithFilesInADisabledNameService` is expected to fail. Both imitate the Router; the fix was also run against a real one.
+**Test.** `FederationTest.aMountPointWhoseNameServicesAreAllDisabledIsUnavailable` and `readsAMountPointBelowADisabledOne`. `refusesAnInputWithFilesInADisabledNameService` is expected to fail. They imitate the Router; the fix was also run against a real one.
 
 **Cost.** None.

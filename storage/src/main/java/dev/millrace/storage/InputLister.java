@@ -228,6 +228,11 @@ final class InputLister {
   private Optional<FileStatus> findLiteral(StoragePath path) throws StorageException {
     try {
       return findStatus(path);
+    } catch (DisabledMountException e) {
+      if (!Glob.isPattern(path.path())) {
+        throw e;
+      }
+      return Optional.empty(); // Its matches may be in other mount points.
     } catch (StorageException e) {
       if (e instanceof StorageUnavailableException || !path.path().contains("{")) {
         throw e;

@@ -193,10 +193,14 @@ final class TableFormats {
           unknown,
           candidate -> {
             StoragePath path = candidate.root().resolve(candidate.marker().path());
-            if (candidate.marker().equals(ICEBERG)
-                ? hasIcebergMetadata(storage, path)
-                : storage.exists(path)) {
-              throw createFailure(candidate.root(), candidate.marker());
+            try {
+              if (candidate.marker().equals(ICEBERG)
+                  ? hasIcebergMetadata(storage, path)
+                  : storage.exists(path)) {
+                throw createFailure(candidate.root(), candidate.marker());
+              }
+            } catch (DisabledMountException _) {
+              // The input was listed, so this ancestor is above its mount point.
             }
           });
     }

@@ -1,5 +1,6 @@
 package dev.millrace.storage.hdfs;
 
+import dev.millrace.storage.DisabledMountException;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.StorageException;
@@ -100,7 +101,7 @@ final class HdfsErrors {
       case StorageException translated -> translated;
       case FileNotFoundException _ -> new PathNotFoundException(path);
       case RemoteException remote when isDisabledMount(remote) ->
-          new StorageUnavailableException(
+          new DisabledMountException(
               message + "; the Router has disabled its name service", cause);
       case IOException failure when isImpossiblePath(failure) ->
           new StorageException(message, cause);

@@ -208,6 +208,31 @@ class FederationTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"eu", "{eu}"})
+  void readsAMountPointBelowADisabledOne(String name) throws IOException {
+    StoragePath parent = hdfs.getRoot().resolve("disabled-" + name.length());
+    StoragePath mountPoint = parent.resolve("eu");
+    storage.createDirectories(mountPoint);
+    storage.publishFile(mountPoint.resolve("part-00000"), new byte[1]);
+    Storage router =
+        interceptCalls(
+            (_, method, arguments) -> {
+              if (method.getName().matches("exists|findStatus")
+                  && arguments[0] instanceof StoragePath path
+                  && !path.startsWith(mountPoint)) {
+                throw HdfsErrors.translateException(
+                    path,
+                    new RemoteException(
+                        "org.apache.hadoop.hdfs.server.federation.router.NoLocationException",
+                        "Cannot find locations for " + path.path() + " in MountTableResolver"));
+              }
+              return method.invoke(storage, arguments);
+            });
+
+    assertThat(InputManifest.pinInputs(router, List.of(parent.resolve(name))).files()).hasSize(1);
+  }
+
   @Test
   void recognizesAMountPoint() throws IOException {
     storage.createDirectory(hdfs.getRoot().resolve("ordinary"));
