@@ -20,6 +20,10 @@ import java.util.stream.Stream;
 /** Plans an active job from its start, on the same pinned input and in a new staging directory. */
 record RestartPlanner(Storage storage, StorageOperation.PlanRestart operation, ListingScope scope) {
   JobPlan planRestart() throws StorageException {
+    return InputMounts.runIfMounted(storage, operation.plan().getInputMountPointsList(), this::buildPlan);
+  }
+
+  private JobPlan buildPlan() throws StorageException {
     JobPlan.Builder plan =
         JobPlanner.setStagingPaths(operation.plan().toBuilder(), operation.newKey());
     if (!plan.hasPipeline()) {

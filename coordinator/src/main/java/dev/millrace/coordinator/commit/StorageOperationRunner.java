@@ -102,7 +102,7 @@ public final class StorageOperationRunner {
                 scope ->
                     new StorageResult.Planned(
                         new RestartPlanner(storage, restart, scope).planRestart()));
-        case StorageOperation.VerifyInput verify -> planner.verifyInput(verify.ranges());
+        case StorageOperation.VerifyInput verify -> planner.verifyInput(verify);
         case StorageOperation.CompareJob compare ->
             runListing(
                 scope ->

@@ -142,8 +142,12 @@ final class SubmissionChecker {
     return false;
   }
 
-  /** Checks that the coordinator still sees the pinned files of {@code ranges}. */
-  StorageResult verifyInput(List<InputRange> ranges) throws StorageException {
+  /** Checks that the coordinator still sees the pinned files of a split. */
+  StorageResult verifyInput(StorageOperation.VerifyInput operation) throws StorageException {
+    return InputMounts.runIfMounted(storage, operation.mountPoints(), () -> verifyRanges(operation.ranges()));
+  }
+
+  private StorageResult verifyRanges(List<InputRange> ranges) throws StorageException {
     for (InputRange range : ranges) {
       new InputFile(
               StoragePath.parse(range.getUri()),
@@ -165,6 +169,7 @@ final class SubmissionChecker {
         JobPlanner.planTasks(operation.request(), manifest)
             .setOutputUri(output.toString())
             .setOutputMount(outputMount)
+            .addAllInputMountPoints(InputMounts.listMountPoints(storage, manifest))
             .setMarkerDirectoryUri(
                 PendingMarker.chooseDirectoryUri(stateStorage, stateDirectory, output, outputMount))
             .setSkippedInputCount(manifest.skippedPaths().size())

@@ -154,6 +154,24 @@ class RetryTest {
   }
 
   @Test
+  void waitsAndSaysSoWhileNoNodeHasTheMountOfTheInput() {
+    long outageEndMillis = cluster.getNowMillis() + 300_000;
+    cluster.storageOverride =
+        operation ->
+            operation instanceof StorageOperation.VerifyInput
+                    && cluster.getNowMillis() < outageEndMillis
+                ? new StorageResult.Unavailable("not mounted")
+                : null;
+    failAttempts(FailureCause.INPUT_CHANGED, (_, _) -> cluster.getNowMillis() < outageEndMillis);
+    cluster.runFor(200_000);
+
+    assertThat(cluster.getStatus(job).summary().waitingFor()).contains("not mounted");
+    cluster.runFor(103_000);
+    assertThat(String.valueOf(cluster.getStatus(job).summary().waitingFor())).doesNotContain("not mounted");
+    cluster.awaitCommit(job);
+  }
+
+  @Test
   void failsIfTheCoordinatorConfirmsAChangedInput() {
     cluster.storageOverride =
         operation ->

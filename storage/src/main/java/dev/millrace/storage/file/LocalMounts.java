@@ -1,15 +1,18 @@
 package dev.millrace.storage.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -66,6 +69,20 @@ public final class LocalMounts {
         fields.get(DEVICE_FIELD),
         Path.of(unescapeField(root)),
         Path.of(unescapeField(fields.get(MOUNT_POINT_FIELD))));
+  }
+
+  /** Returns the distinct mount points of the file systems of canonical {@code paths}, except "/". */
+  public static List<String> findMountPoints(List<Path> paths) throws IOException {
+    Set<String> mounted = new HashSet<>(listMountPoints(readTable(Path.of("/proc/self/mounts"))));
+    return paths.stream()
+        .flatMap(
+            path ->
+                Stream.iterate(path, ancestor -> ancestor.getNameCount() > 0, ancestor -> requireNonNull(ancestor.getParent()))
+                    .map(Path::toString)
+                    .filter(mounted::contains)
+                    .limit(1))
+        .distinct()
+        .toList();
   }
 
   /** Returns the type and the mount point of the file system of a canonical {@code path}. */

@@ -264,10 +264,10 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
 
   @Override
   public void onInputMismatch(int mapIndex) {
-    storage.runQuery(
+    verifier.verifyInput(
         new StorageOperation.VerifyInput(
-            ledger.getKey(), ledger.getPlan().getSplits(mapIndex).getRangesList()),
-        this::onVerified);
+            ledger.getKey(), ledger.getPlan().getSplits(mapIndex).getRangesList(), ledger.getPlan().getInputMountPointsList()),
+        () -> !ended && !ledger.isComplete(), this::onUnreadableInput);
   }
 
   @Override
@@ -389,6 +389,9 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
   @Nullable String getStorageOutage() {
     if (restart != null) {
       return restart.getOutage();
+    }
+    if (verifier.getInputOutage() != null) {
+      return verifier.getInputOutage();
     }
     return verifier.getOutage() != null ? verifier.getOutage() : commit.getOutage();
   }

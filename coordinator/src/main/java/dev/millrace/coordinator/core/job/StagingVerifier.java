@@ -4,6 +4,8 @@ import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,7 @@ final class StagingVerifier {
   private @Nullable String outage;
   private boolean wasInterrupted;
   private long outageEndMillis;
+  private @Nullable String inputOutage;
 
   StagingVerifier(
       JobLedger ledger, StorageSequence storage, LogicalClock clock, Listener listener) {
@@ -54,7 +57,42 @@ final class StagingVerifier {
 
   /** Returns whether the last query found an outage, and is recent. */
   boolean hasRecentOutage() {
-    return clock.getActiveMillis() < outageEndMillis;
+    return clock.getActiveMillis() < outageEndMillis || inputOutage != null;
+  }
+
+  /** Queries input files that a worker could not find, and repeats one query during an outage. */
+  void verifyInput(StorageOperation.VerifyInput query, BooleanSupplier isNeeded, Consumer<String> onFailure) {
+    storage.runQuery(
+        query,
+        result -> {
+          if (result instanceof StorageResult.Failed(String message)) {
+            onFailure.accept(message);
+          } else if (result instanceof StorageResult.Unavailable(String message) && inputOutage == null) {
+            inputOutage = message;
+            wasInterrupted = true;
+            pollInput(query, isNeeded);
+          }
+        });
+  }
+
+  /** Returns the storage error for which a query of the input is being repeated. */
+  @Nullable String getInputOutage() {
+    return inputOutage;
+  }
+
+  private void pollInput(StorageOperation.VerifyInput query, BooleanSupplier isNeeded) {
+    clock.scheduleTimer(
+        RETRY_DELAY_MILLIS,
+        () ->
+            storage.runQuery(
+                query,
+                result -> {
+                  if (result instanceof StorageResult.Unavailable && isNeeded.getAsBoolean()) {
+                    pollInput(query, isNeeded);
+                  } else {
+                    inputOutage = null;
+                  }
+                }));
   }
 
   /** Returns whether storage has yet to show that a recovered job has not committed. */

@@ -1,0 +1,59 @@
+package dev.millrace.coordinator.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.storage.InputChangedException;
+import dev.millrace.storage.InputFile;
+import dev.millrace.storage.InputManifest;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUnavailableException;
+import dev.millrace.storage.file.FileStorage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class InputMountsTest {
+  private final Storage storage = new FileStorage();
+
+  @TempDir Path directory;
+
+  @Test
+  void listsTheMountPointBehindALink() throws IOException {
+    Path link = Files.createSymbolicLink(directory.resolve("link"), Path.of("/proc"));
+    var file = new InputFile(StoragePath.of(link.resolve("version")), "1", 0, 0);
+
+    assertThat(InputMounts.listMountPoints(storage, new InputManifest(List.of(file), List.of(), Map.of())))
+        .containsExactly("/proc");
+  }
+
+  @Test
+  void absentFileIsAnOutageOnlyWhileAMountPointIsBare() throws IOException {
+    Path mountPoint = directory.resolve("volume");
+    assertThatThrownBy(() -> verifyAbsentFile(mountPoint)).isInstanceOf(StorageUnavailableException.class);
+
+    Files.createDirectory(mountPoint);
+    assertThatThrownBy(() -> verifyAbsentFile(mountPoint)).isInstanceOf(StorageUnavailableException.class);
+
+    Files.createFile(mountPoint.resolve("other"));
+    assertThatThrownBy(() -> verifyAbsentFile(mountPoint)).isInstanceOf(InputChangedException.class);
+    assertThatThrownBy(() -> verifyAbsentFile(Path.of("/proc"))).isInstanceOf(InputChangedException.class);
+  }
+
+  private void verifyAbsentFile(Path mountPoint) throws StorageException {
+    var file = new InputFile(StoragePath.of(mountPoint.resolve("absent")), "1", 0, 0);
+    InputMounts.runIfMounted(
+        storage,
+        List.of(mountPoint.toString()),
+        () -> {
+          file.verifyUnchanged(storage);
+          return file;
+        });
+  }
+}
