@@ -4,8 +4,10 @@ Found by a model testing clients. `--output table/dt=1/country=US` committed ins
 
 **Cause.** Only a directory with `part-00000` counted as a committed output, and a sibling of another column was refused only if the job named that column too.
 
-**Fix.** A partition counts as a committed output if it holds any part. A backfill creates no partition beside one of another column, or beside a partition's own parts or Parquet files.
+**Fix.** A partition counts as a committed output if it holds any part. A backfill creates no partition beside one of another column, or as the first one beside a partition's own files.
+
+**Failed attempt.** The first fix yielded to `--overwrite=all`, which a nightly command may always pass, and knew only parts and Parquet files (`backfill-with-other-layout-survives`).
 
 **Test.** `OutputPathCheckerTest` and `BackfillTableFileTest.refusesAPartitionOfAColumnThatTheTableLacksAtThatLevel`.
 
-**Cost.** Up to two more listings at submission. To put such a partition beside unrelated ones, a user must pass `--overwrite=all`.
+**Cost.** More listings at submission. To put such a partition beside unrelated ones, a user must create its directory first.

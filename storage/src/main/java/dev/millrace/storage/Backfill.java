@@ -38,6 +38,9 @@ public final class Backfill {
 
   private static final Pattern SEPARATOR = Pattern.compile("[-_ ()]");
 
+  /** A day without rows may hold only such a file. */
+  private static final Pattern DESCRIPTION_FILE = Pattern.compile("(?i)manifest|schema|readme");
+
   private static final int MAX_LISTING_COUNT = 256;
 
   /** Compares the escaped value of a directory with that of a partition of the output's path. */
@@ -192,6 +195,7 @@ public final class Backfill {
         }
       }
       if (isBackfilled(path.getName(), settings) && !storage.exists(path)) {
+        checkSiblings(storage, path, siblings.isEmpty());
         IncompleteNames.checkNewPartition(storage, path, siblings);
       }
     }
@@ -222,33 +226,21 @@ public final class Backfill {
     }
   }
 
-  /**
-   * Throws if a backfill of {@code output} would add a partition column to a level of its table.
-   */
-  public static void checkLayout(Storage storage, StoragePath output, Map<String, String> settings)
-      throws StorageException {
-    for (StoragePath path = output; path.isPartition(); path = path.getParent()) {
-      if (isBackfilled(path.getName(), settings) && !storage.exists(path)) {
-        checkSiblings(storage, path);
-      }
-    }
-  }
-
   /** Throws if the new {@code partition} has siblings that are not partitioned by its column. */
-  private static void checkSiblings(Storage storage, StoragePath partition)
+  private static void checkSiblings(Storage storage, StoragePath partition, boolean isFirst)
       throws StorageUnavailableException {
     String column = normalizeColumn(partition.getName().split("=", 2)[0]);
     for (FileStatus entry : listEntries(storage, partition.getParent())) {
       String name = entry.path().getName();
-      if (entry.isDirectory()
-          ? entry.path().isPartition()
-              && !entry.isHidden()
-              && !normalizeColumn(name.split("=", 2)[0]).equals(column)
-          : partition.getParent().isPartition()
-              && (OutputListing.isPart(entry) || name.endsWith(".parquet"))
-              && !entry.isHidden()) {
+      if (!entry.isHidden()
+          && (entry.isDirectory()
+              ? entry.path().isPartition() && !normalizeColumn(name.split("=", 2)[0]).equals(column)
+              : isFirst
+                  && partition.getParent().isPartition()
+                  && entry.length() > 0
+                  && !DESCRIPTION_FILE.matcher(name).find())) {
         throw new IllegalArgumentException(
-            "The new partition %s could repeat rows of %s; name the table's own partition columns, or pass --overwrite=all"
+            "The new partition %s could repeat rows of %s; name the table's own partition columns. If the two are unrelated, create the output directory and pass --overwrite"
                 .formatted(partition, entry.path()));
       }
     }

@@ -59,6 +59,8 @@ class BackfillTableFileTest {
   @CsvSource({
     "dt=1/metric=io/part-00000, metric=io",
     "dt=1/data_0.parquet, dt=1/metric=io",
+    "dt=1/data_0.csv, dt=1/metric=io",
+    "dt=1/000000_0, dt=1/metric=io",
     "dt=1/part-00000-1f2e.c000.csv, dt=1/metric=io"
   })
   void refusesAPartitionOfAColumnThatTheTableLacksAtThatLevel(
@@ -83,12 +85,20 @@ class BackfillTableFileTest {
     assertThatCode(() -> checkBackfill(table, "dt=1/metric=io")).doesNotThrowAnyException();
   }
 
+  @Test
+  void acceptsANewPartitionBesideAFileAndAnotherPartitionOfItsColumn(@TempDir Path table)
+      throws IOException {
+    Files.createDirectories(table.resolve("dt=1/metric=cpu"));
+    Files.writeString(table.resolve("dt=1/notes.txt"), "checked");
+
+    assertThatCode(() -> checkBackfill(table, "dt=1/metric=io")).doesNotThrowAnyException();
+  }
+
   private static void checkBackfill(Path table, String name) throws IOException {
     StoragePath output = StoragePath.of(table.resolve(name));
     var settings =
         Map.of(
             Backfill.SETTING, output.getName() + "/", Backfill.PARTITION_COLUMNS_SETTING, "metric");
-    Backfill.checkLayout(new FileStorage(), output, settings);
     Backfill.checkNoDuplicate(new FileStorage(), output, settings);
   }
 

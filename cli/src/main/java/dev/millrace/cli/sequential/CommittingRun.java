@@ -35,9 +35,6 @@ final class CommittingRun {
             : OutputPaths.requireReplaceable(
                 storage, StoragePath.parse(outputUri), job.manifest.files());
     try {
-      if (job.definition.overwrite() != JobSubmission.Overwrite.ALL) {
-        Backfill.checkLayout(storage, output, job.settings.values());
-      }
       Backfill.checkNoDuplicate(storage, output, job.settings.values());
     } catch (IllegalArgumentException e) {
       throw new CommandException(ExitCode.USAGE, e.getMessage(), e);

@@ -62,7 +62,6 @@ final class SubmissionChecker {
       }
       if (request.getOverwrite() != OverwriteMode.OVERWRITE_ALL) {
         Backfill.checkFormat(storage, output, request.getProgram().getSettingsMap());
-        Backfill.checkLayout(storage, output, request.getProgram().getSettingsMap());
       }
       Backfill.checkNoDuplicate(storage, output, request.getProgram().getSettingsMap());
       for (Artifact artifact : request.getProgram().getArtifactsList()) {

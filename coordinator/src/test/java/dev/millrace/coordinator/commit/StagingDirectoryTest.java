@@ -223,7 +223,7 @@ class StagingDirectoryTest {
     "site=a, 'site,event_date', false",
     "event_date=1, 'event_date,site', true",
     "eventDate=2, 'eventDate,site', true",
-    "country=US, country, true"
+    "country=US, country, false"
   })
   void plansNoBackfillThatRepeatsAPartitionUnderAnotherPath(
       String partition, String columns, boolean isAccepted) throws IOException {
