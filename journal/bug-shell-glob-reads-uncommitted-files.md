@@ -4,7 +4,7 @@ Found by a model testing whole kinds of bug. With `--input logs/*`, a job also c
 
 **Cause.** An input that spells such a name out reads it, and the shell had spelled it out.
 
-**Fix.** `ExpandedGlobs` refuses a local input with such a name in any component, if another input of the same depth and top-level directory has an ordinary name there.
+**Fix.** `ExpandedGlobs` refuses a local input with such a name in any component, if another input has an ordinary name beside it, or in its position at the same depth below the same top-level directory.
 It refuses `_temporary` and Beam's staging directory even alone, because they are all that the directory of an unfinished job holds.
 
 **Failed attempt.** The first fix refused only inputs that equalled the expansion of `PREFIX*`. It missed a lone `_temporary` (reported as `shell-glob-reads-lone-temporary-directory`),
@@ -13,6 +13,7 @@ It refuses `_temporary` and Beam's staging directory even alone, because they ar
 **Open.** Inputs that all have such a suffix are read. If `logs/07.tmp` is the only match of both, a shell starts the same process for `logs/07*` and for `logs/*.tmp`: its arguments,
 its environment and the files are identical. The released docs promise that the second reads the file, so no program can refuse the first and keep that promise.
 `InputListerTest.refusesALoneTemporaryFileThatAShellHasSpelledOut` is expected to fail.
+An expansion of `**` whose ordinary matches are all in other directories and at other depths is read too. It equals a list of unrelated inputs, of which one spells its suffix out.
 
 **Test.** `InputListerTest.refusesAnUncommittedDirectoryThatAShellHasSpelledOut`, `refusesALoneTemporaryDirectoryThatAShellHasSpelledOut`, `refusesAnExpandedGlobAfterAnotherFileHasArrived` and `acceptsTheHarmlessEntriesOfAnExpandedGlob`.
 

@@ -28,6 +28,7 @@ final class ExpandedGlobs {
   private record UncommittedInput(StoragePath input, StoragePath component, Position position) {}
 
   private final Set<Position> ordinaryPositions = new HashSet<>();
+  private final Set<StoragePath> parentsOfOrdinaryNames = new HashSet<>();
   private final List<UncommittedInput> uncommittedInputs = new ArrayList<>();
 
   /** Notes an input that is an existing path. */
@@ -44,6 +45,7 @@ final class ExpandedGlobs {
           && !SET_ASIDE_NAME.matcher(names[index]).matches()
           && IncompleteNames.findMarker(storage, component, isDirectory).isEmpty()) {
         ordinaryPositions.add(position);
+        parentsOfOrdinaryNames.add(component.getParent());
       } else if (hasFile) {
         uncommittedInputs.add(new UncommittedInput(input.path(), component, position));
       }
@@ -59,6 +61,7 @@ final class ExpandedGlobs {
     for (UncommittedInput uncommitted : uncommittedInputs) {
       StoragePath component = uncommitted.component();
       if (ordinaryPositions.contains(uncommitted.position())
+          || parentsOfOrdinaryNames.contains(component.getParent())
           || (STAGING_NAME.matcher(component.getName()).matches()
               && !(component.equals(uncommitted.input())
                   && inputs.contains(component.getParent())))) {

@@ -189,6 +189,14 @@ class InputListerTest {
   }
 
   @Test
+  void refusesAnExpandedRecursiveGlobWhoseMatchesHaveDifferentDepths() throws IOException {
+    createFiles("logs/06.tsv", "logs/07.tmp/a.tsv");
+
+    assertThatThrownBy(() -> listNames("logs/06.tsv", "logs/07.tmp/a.tsv"))
+        .hasMessageContaining("a shell");
+  }
+
+  @Test
   void refusesAnExpandedGlobWithAnIncompleteFileInAnotherDirectory() throws IOException {
     createFiles("logs/dt=1/events", "logs/dt=2/events.tmp");
 
