@@ -11,6 +11,10 @@ NameNode's JMX page counts dead ones, but a URI does not give its address, and a
 **Fix.** None. Undoing that fix would fail jobs whose input is intact, whereas this job cannot succeed anyway, and says why it
 waits. Lowering the file's replication makes it fail.
 
+No other call of the client protocol separates the two. A NameNode removes a dead DataNode's replicas from its blocks and its capacity from the statistics, so an ordinary user sees the cluster as if that
+DataNode had never existed. `datanodeReport`, `getDatanodeStorageReport` and `listCorruptFileBlocks` check for the superuser, and the placement of a new block reveals only live DataNodes.
+A limit on the wait would fail a job that a longer outage only delays.
+
 **Test.** `HdfsStorageTest.corruptUnderReplicatedFileFailsPermanentlyForEveryUser` is expected to fail.
 
 **Cost.** Release 0.3.0 failed this job.

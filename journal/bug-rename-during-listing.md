@@ -27,3 +27,7 @@ renamed does not count. Java's `WatchService` would not do: it delivers events l
 
 **Open.** HDFS shows its edit log only to a superuser, NFS reports no remote change, and inotify has limits. There, a file that moves to and fro leaves only new
 modification times of directories, as a writer's temporary file does. `InputListerTest.refusesAnInputWhoseFileIsNeverSeenOnRemoteStorage` imitates that, and is expected to fail.
+
+No client can refuse that input and still accept a directory with writers. Take one history in which a file moves from the directory that is listed next to the one that was just listed, and back, and another
+without that file, in which a writer creates and deletes a temporary file in both directories at the same moments. Every listing and every status is the same in both, and the second input is complete.
+HDFS's count of files would differ, but it is no atomic count either: the NameNode releases its lock after `dfs.content-summary.limit` entries, and the writer's temporary file can raise it by the same one. More listings only make the coincidence longer.

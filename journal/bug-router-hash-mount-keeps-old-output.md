@@ -9,6 +9,7 @@ as "not found", which counted as "no old output". The publishing rename then saw
 
 **Open.** Such an overwrite fails at its commit, whenever its random staging name selects another name service. A new direct child can likewise land in another name service than its name selects, and a backfill of it is then refused. No rename crosses name services, and an ordinary client cannot read the mount
 table. `OutputCommitTest.replacesAnOutputOfAnotherNameService` is expected to fail.
+The staging directory cannot be named so that it follows its output. The Router hashes a name like its final one only for the suffixes and directories of `HashResolver`, such as `NAME.tmp`, and those are either visible to readers or shared by all jobs.
 
 **Test.** `OutputCommitTest.doesNotPublishBesideAnOutputOfAnotherNameService`, which imitates those renames.
 

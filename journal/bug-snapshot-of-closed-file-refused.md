@@ -10,6 +10,10 @@ after the access time as evidence of a close, and a read removes it.
 **Open.** It is still refused if its two times are equal, as `-touch` and `-put -p` can make them. That is also the state of a file that has never been closed,
 whose snapshot may end at its writer's first flush, and so lack nearly all of its lines. A copy of the snapshot can be read.
 
+No check can separate the two. In one history a file is created at time T, flushed, captured by the snapshot, written further, closed and appended to. In the other it is closed at the length of that flush, given the times T by `-touch`,
+captured, and appended to. HDFS records no call of `setTimes`, and both leave the same lengths, times and generation stamps, in the snapshot and in the live file.
+Reading both, as 0.3.0 did, is worse: the NameNode learns a length only from a block's first flush, so the first history would be billed short without a message.
+
 **Test.** `HdfsStorageTest.readsASnapshotOfAClosedFileThatWasReadAndLaterAppendedTo`. `readsASnapshotOfAClosedFileThatWasTouchedAndLaterAppendedTo` is expected to fail.
 
 **Cost.** Release 0.3.0 read that snapshot.

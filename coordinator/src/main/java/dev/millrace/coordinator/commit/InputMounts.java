@@ -25,7 +25,11 @@ final class InputMounts {
       throws StorageException {
     List<StoragePath> directories = new ArrayList<>();
     for (StoragePath directory :
-        manifest.files().stream().map(file -> file.path().getParent()).filter(StoragePath::isLocal).distinct().toList()) {
+        manifest.files().stream()
+            .map(file -> file.path().getParent())
+            .filter(StoragePath::isLocal)
+            .distinct()
+            .toList()) {
       directories.add(storage.resolveCanonicalPath(directory));
     }
     return findMountPoints(directories);
@@ -52,7 +56,9 @@ final class InputMounts {
     }
   }
 
-  /** A directory with entries is not bare, because this machine may hold the files without a mount. */
+  /**
+   * A directory with entries is not bare, because this machine may hold the files without a mount.
+   */
   private static boolean isBare(Storage storage, StoragePath mountPoint) throws StorageException {
     return !findMountPoints(List.of(mountPoint)).contains(mountPoint.path())
         && (!storage.exists(mountPoint) || storage.listDirectory(mountPoint).isEmpty());
@@ -60,7 +66,9 @@ final class InputMounts {
 
   private static List<String> findMountPoints(List<StoragePath> paths) throws StorageException {
     try {
-      return paths.isEmpty() ? List.of() : LocalMounts.findMountPoints(paths.stream().map(path -> Path.of(path.path())).toList());
+      return paths.isEmpty()
+          ? List.of()
+          : LocalMounts.findMountPoints(paths.stream().map(path -> Path.of(path.path())).toList());
     } catch (IOException e) {
       throw StorageException.wrap(paths.getFirst(), e);
     }

@@ -143,7 +143,8 @@ final class SubmissionChecker {
 
   /** Checks that the coordinator still sees the pinned files of a split. */
   StorageResult verifyInput(StorageOperation.VerifyInput operation) throws StorageException {
-    return InputMounts.runIfMounted(storage, operation.mountPoints(), () -> verifyRanges(operation.ranges()));
+    return InputMounts.runIfMounted(
+        storage, operation.mountPoints(), () -> verifyRanges(operation.ranges()));
   }
 
   private StorageResult verifyRanges(List<InputRange> ranges) throws StorageException {

@@ -29,21 +29,27 @@ class InputMountsTest {
     Path link = Files.createSymbolicLink(directory.resolve("link"), Path.of("/proc"));
     var file = new InputFile(StoragePath.of(link.resolve("version")), "1", 0, 0);
 
-    assertThat(InputMounts.listMountPoints(storage, new InputManifest(List.of(file), List.of(), Map.of())))
+    assertThat(
+            InputMounts.listMountPoints(
+                storage, new InputManifest(List.of(file), List.of(), Map.of())))
         .containsExactly("/proc");
   }
 
   @Test
   void absentFileIsAnOutageOnlyWhileAMountPointIsBare() throws IOException {
     Path mountPoint = directory.resolve("volume");
-    assertThatThrownBy(() -> verifyAbsentFile(mountPoint)).isInstanceOf(StorageUnavailableException.class);
+    assertThatThrownBy(() -> verifyAbsentFile(mountPoint))
+        .isInstanceOf(StorageUnavailableException.class);
 
     Files.createDirectory(mountPoint);
-    assertThatThrownBy(() -> verifyAbsentFile(mountPoint)).isInstanceOf(StorageUnavailableException.class);
+    assertThatThrownBy(() -> verifyAbsentFile(mountPoint))
+        .isInstanceOf(StorageUnavailableException.class);
 
     Files.createFile(mountPoint.resolve("other"));
-    assertThatThrownBy(() -> verifyAbsentFile(mountPoint)).isInstanceOf(InputChangedException.class);
-    assertThatThrownBy(() -> verifyAbsentFile(Path.of("/proc"))).isInstanceOf(InputChangedException.class);
+    assertThatThrownBy(() -> verifyAbsentFile(mountPoint))
+        .isInstanceOf(InputChangedException.class);
+    assertThatThrownBy(() -> verifyAbsentFile(Path.of("/proc")))
+        .isInstanceOf(InputChangedException.class);
   }
 
   private void verifyAbsentFile(Path mountPoint) throws StorageException {

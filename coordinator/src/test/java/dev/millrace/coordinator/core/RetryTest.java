@@ -167,7 +167,8 @@ class RetryTest {
 
     assertThat(cluster.getStatus(job).summary().waitingFor()).contains("not mounted");
     cluster.runFor(103_000);
-    assertThat(String.valueOf(cluster.getStatus(job).summary().waitingFor())).doesNotContain("not mounted");
+    assertThat(String.valueOf(cluster.getStatus(job).summary().waitingFor()))
+        .doesNotContain("not mounted");
     cluster.awaitCommit(job);
   }
 

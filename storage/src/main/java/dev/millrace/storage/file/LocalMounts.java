@@ -71,13 +71,18 @@ public final class LocalMounts {
         Path.of(unescapeField(fields.get(MOUNT_POINT_FIELD))));
   }
 
-  /** Returns the distinct mount points of the file systems of canonical {@code paths}, except "/". */
+  /**
+   * Returns the distinct mount points of the file systems of canonical {@code paths}, except "/".
+   */
   public static List<String> findMountPoints(List<Path> paths) throws IOException {
     Set<String> mounted = new HashSet<>(listMountPoints(readTable(Path.of("/proc/self/mounts"))));
     return paths.stream()
         .flatMap(
             path ->
-                Stream.iterate(path, ancestor -> ancestor.getNameCount() > 0, ancestor -> requireNonNull(ancestor.getParent()))
+                Stream.iterate(
+                        path,
+                        ancestor -> ancestor.getNameCount() > 0,
+                        ancestor -> requireNonNull(ancestor.getParent()))
                     .map(Path::toString)
                     .filter(mounted::contains)
                     .limit(1))

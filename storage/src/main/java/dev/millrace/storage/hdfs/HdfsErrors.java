@@ -101,8 +101,7 @@ final class HdfsErrors {
       case StorageException translated -> translated;
       case FileNotFoundException _ -> new PathNotFoundException(path);
       case RemoteException remote when isDisabledMount(remote) ->
-          new DisabledMountException(
-              message + "; the Router has disabled its name service", cause);
+          new DisabledMountException(message + "; the Router has disabled its name service", cause);
       case IOException failure when isImpossiblePath(failure) ->
           new StorageException(message, cause);
       case IOException _ when reason.contains("Server asks us to fall back to SIMPLE auth") ->

@@ -51,7 +51,8 @@ public sealed interface StorageOperation {
    * Checks input files against the manifest, and writes nothing. Ends as Done if they are
    * unchanged. It may run beside the job's other operations.
    */
-  record VerifyInput(JobKey job, List<InputRange> ranges, List<String> mountPoints) implements StorageOperation {}
+  record VerifyInput(JobKey job, List<InputRange> ranges, List<String> mountPoints)
+      implements StorageOperation {}
 
   /**
    * Ends as Published if the output is the directory with {@code outputIdentity}, and else as

@@ -266,8 +266,11 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
   public void onInputMismatch(int mapIndex) {
     verifier.verifyInput(
         new StorageOperation.VerifyInput(
-            ledger.getKey(), ledger.getPlan().getSplits(mapIndex).getRangesList(), ledger.getPlan().getInputMountPointsList()),
-        () -> !ended && !ledger.isComplete(), this::onUnreadableInput);
+            ledger.getKey(),
+            ledger.getPlan().getSplits(mapIndex).getRangesList(),
+            ledger.getPlan().getInputMountPointsList()),
+        () -> !ended && !ledger.isComplete(),
+        this::onUnreadableInput);
   }
 
   @Override

@@ -61,13 +61,15 @@ final class StagingVerifier {
   }
 
   /** Queries input files that a worker could not find, and repeats one query during an outage. */
-  void verifyInput(StorageOperation.VerifyInput query, BooleanSupplier isNeeded, Consumer<String> onFailure) {
+  void verifyInput(
+      StorageOperation.VerifyInput query, BooleanSupplier isNeeded, Consumer<String> onFailure) {
     storage.runQuery(
         query,
         result -> {
           if (result instanceof StorageResult.Failed(String message)) {
             onFailure.accept(message);
-          } else if (result instanceof StorageResult.Unavailable(String message) && inputOutage == null) {
+          } else if (result instanceof StorageResult.Unavailable(String message)
+              && inputOutage == null) {
             inputOutage = message;
             wasInterrupted = true;
             pollInput(query, isNeeded);
