@@ -25,5 +25,5 @@ method fails the job even if no two of its keys collide, as when it compares an 
 machine, against release 0.3.0: 1.5 million URL keys in 4 reducers took 18 s for 7 s, or 61 s for 11 s with a normalizing constructor, and 3 million misses of a
 lookup 26 s of processor time for 6.6 s. Varying only a sample of the keys would miss the one key in another spelling. Removing the method removes the cost.
 
-**Open.** Two keys that are equal through a table of aliases, such as `UK` and `GB`, are no variants of each other. If they are in different partitions,
+**Open.** Two keys that are equal through a table of aliases, such as `UK` and `GB`, or without a prefix such as `www.`, are no variants of each other. If they are in different partitions,
 and the order within each agrees, no process sees both. `KeyMethodsTest.aliasesInDifferentPartitionsFailTheJob` is expected to fail.

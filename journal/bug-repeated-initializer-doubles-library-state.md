@@ -1,4 +1,4 @@
-# A repeated initializer added to a library that was kept
+# A repeated initializer added to a library that was kept (partly open)
 
 Found by a model testing the clients. A static initializer filled an in-memory table of H2, and the rates were 5, 10, 15 and 20 in four splits. A lazy
 singleton did the same. Release 0.3.0 has it too.
@@ -16,4 +16,7 @@ and `put` (lazy-cache-still-doubles-library-state).
 
 **Cost.** Such a job, which already loaded its own classes for each task, now also loads and compiles its libraries again, which [was measured](state-between-tasks.md) at 0.1 to 0.3 s for each task with Gson or Jackson, and
 at 1.8 s with H2 on a loaded machine. What `setUp` or `map` stores in a
-library unconditionally, or under a counter, still reaches later tasks, as the manual says.
+library unconditionally still reaches later tasks, as the manual says.
+
+**Open.** `if (callCount++ == 0) open()` looks like a job that only counts in a static field, for which the manual promises that libraries are kept.
+`LibrariesTest.initializationUnderACounterDoesNotAddToALibrary` is expected to fail.

@@ -1,10 +1,10 @@
 package dev.millrace.cli.support;
 
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.file.LocalTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 
 /** A private directory that is deleted when it is closed or this process ends in any way. */
@@ -31,7 +31,7 @@ public final class TemporaryDirectory implements AutoCloseable {
 
   @Override
   public void close() {
-    FileUtils.deleteQuietly(path.toFile());
+    LocalTrees.deleteTreeQuietly(path);
   }
 
   private static Path createProcessDirectory() throws IOException {
@@ -41,7 +41,7 @@ public final class TemporaryDirectory implements AutoCloseable {
         .addShutdownHook(
             new Thread(
                 () -> {
-                  FileUtils.deleteQuietly(directory.toFile());
+                  LocalTrees.deleteTreeQuietly(directory);
                   watchdog.close();
                 }));
     return directory;

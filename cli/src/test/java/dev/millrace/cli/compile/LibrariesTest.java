@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.millrace.engine.loader.ProgramLoader;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -158,6 +159,13 @@ class LibrariesTest {
                 + " static long taskCount; public void setUp(JobContext context) { taskCount++; prepare(); }",
             "org.other.Library.count");
     assertThat(runTasks(job, library)).containsExactly(1L, 1L, 1L);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "repeated-initializer-doubles-library-state", message = "[1L, 2L, 3L]")
+  void initializationUnderACounterDoesNotAddToALibrary() throws Exception {
+    repeatedInitializationDoesNotAddToALibrary(
+        "static int callCount; void prepare() { if (callCount++ == 0) org.other.Library.addRow(); }");
   }
 
   @Test

@@ -50,6 +50,7 @@ class KeyMethodsTest extends LocalRunFixture {
           Text a             | a.toString().compareToIgnoreCase(other.a.toString())       | Text.of("Acme")
           String a           | Long.compare(Long.parseLong(a), Long.parseLong(other.a))   | "007"
           String a           | a.replace("-", "").compareTo(other.a.replace("-", ""))     | "a-b"
+          String a           | a.toUpperCase().compareTo(other.a.toUpperCase())           | "straße"
           String a, long b   | a.compareTo(other.a)                                       | text, 5
           long a             | Long.compare(a / 3600, other.a / 3600)                     | 3601
           Instant a          | Long.compare(a.getEpochSecond(), other.a.getEpochSecond()) | Instant.ofEpochMilli(1500)

@@ -395,9 +395,9 @@ class PythonSemanticsTest extends LocalRunFixture {
                 SALE = object()
             REFUND, OTHER = object(), object()
             TAGS, RIGHT, SLOTTED = {"left": Tag("left")}, Tag("right"), Slotted()
-            import abc, decimal, types
+            import abc, types
             class Rate(Tag, abc.ABC): pass
-            SPACE = types.SimpleNamespace(rates=[Rate(decimal.Decimal(index)) for index in range(249)])
+            SPACE = types.SimpleNamespace(rates=[Rate(str(index)) for index in range(249)])
             def get_shipped():
                 import shipped
                 return shipped.MISSING
@@ -413,28 +413,39 @@ class PythonSemanticsTest extends LocalRunFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"total.clicks, true", "vars(total)[\"clicks\"], false"})
-  void constantThatReduceModifiesIsCopiedOrFailsTheJob(String target, boolean isCopied)
-      throws IOException {
+  @ValueSource(strings = {"clicks = 1", "def __init__(self): self.clicks = 1"})
+  void constantThatReduceAddsToIsCopied(String member) throws IOException {
     Path job =
         writeFile(
             "job.py",
             """
             class Count:
-                def __init__(self, clicks): self.clicks = clicks
-            ONE = Count(1)
+                %s
+            ONE = Count()
             def map(line): return [(line, ONE)] * 10
             def reduce(key, values):
                 total, *others = values
-                for other in others: %s += other.clicks
+                for other in others: total.clicks += other.clicks
                 return total.clicks
             """
-                .formatted(target));
-    if (isCopied) {
-      assertThat(computeParts(job)).containsExactly("x\t10\n");
-    } else {
-      assertThat(captureError(1, job)).contains("job.ONE was received as a value and modified");
-    }
+                .formatted(member));
+    assertThat(computeParts(job)).containsExactly("x\t10\n");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "python-sentinel-loses-identity", message = "matches of the constant")
+  void constantWithANumberKeepsItsIdentity() throws IOException {
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            class Tier:
+                def __init__(self, cents): self.cents = cents
+            GOLD = Tier(5)
+            def map(line): yield line, GOLD
+            def reduce(key, tiers): return sum(tier is GOLD for tier in tiers)
+            """);
+    assertThat(computeParts(job)).as("matches of the constant").containsExactly("x\t1\n");
   }
 
   @ParameterizedTest

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -233,6 +234,13 @@ class StreamingJobTest extends LocalRunFixture {
     assertThat(computeParts("--mapper", mapper, "--split-size=3")).hasSize(1);
     assertThat(captureError(1, "--mapper", mapper + "; sh " + update, "--split-size=3"))
         .contains(rate + " changed while the job ran");
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void failedCommandMayLeaveANamedPipe() throws IOException {
+    writeInput("a", "a\n");
+    assertThat(captureError(1, "--mapper", "cat; mkfifo pipe; exit 3")).contains("status 3");
   }
 
   @Test

@@ -187,6 +187,7 @@ public final class KeyVariants {
     if (text.chars().anyMatch(character -> character >= 128)) {
       String decomposed = Normalizer.normalize(text, Normalizer.Form.NFD);
       visitor.accept(decomposed);
+      visitor.accept(text.toUpperCase(Locale.ROOT).toLowerCase(Locale.ROOT)); // Expands a sharp s.
       visitor.accept(COMBINING_MARKS.matcher(decomposed).replaceAll(""));
     }
   }

@@ -34,7 +34,7 @@ final class BackgroundChecks {
   /** A command without an error message, such as {@code cat optional.tsv}, is meant to fail. */
   private static final Pattern DISCARDED_ERRORS = Pattern.compile("(2|&)> */dev/null|2>&-");
 
-  private static final Pattern REDIRECTED_OUTPUT = Pattern.compile("(?<![2-9>])>(?!\\()");
+  private static final Pattern REDIRECTED_OUTPUT = Pattern.compile("(?<![2-9>])>(?!\\(|&[3-9])");
 
   private final String text;
   private final ShellSyntax syntax;

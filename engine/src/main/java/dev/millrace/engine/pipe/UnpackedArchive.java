@@ -3,6 +3,7 @@ package dev.millrace.engine.pipe;
 import dev.millrace.engine.javajob.ResourceErrors;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.storage.file.LocalTrees;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -30,7 +31,6 @@ import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
 import org.apache.commons.compress.compressors.CompressorException;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
-import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 
@@ -109,7 +109,7 @@ final class UnpackedArchive {
     if (watcher != null) {
       watcher.close();
     }
-    FileUtils.deleteQuietly(directory.toFile());
+    LocalTrees.deleteTreeQuietly(directory);
   }
 
   /** Throws an IOException for bad content, and an UncheckedIOException for a failed write. */

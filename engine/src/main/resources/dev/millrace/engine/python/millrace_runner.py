@@ -176,10 +176,6 @@ class Task:
             self.copy_groups()
         else:
             self.reduce_groups(function, phase)
-            try:
-                SENTINELS.check_constants()
-            except Exception as error:
-                raise TaskFailure(f"{phase} failed") from error
         self.flush_output()
         self.commit_counts()
         self.write_counters()

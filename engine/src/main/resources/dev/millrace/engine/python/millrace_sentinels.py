@@ -2,7 +2,6 @@
 
 import abc
 import copyreg
-import functools
 import os
 import pickle
 import sys
@@ -12,9 +11,6 @@ import types
 # drop the fold of a datetime.
 PICKLE_PROTOCOL = 4
 _SCALAR_TYPES = {type(None), bool, int, float, str, bytes}
-_IMMUTABLE_MODULES = {"datetime", "decimal", "fractions"}
-_CONSTRUCTOR_NAMES = {"__init__", "__new__", "__post_init__"}
-_ANY_ATTRIBUTE = "*"
 _MAX_DEPTH = 3
 _MAX_CONTAINER_LENGTH = 1000  # A larger container holds data, not constants.
 
@@ -29,8 +25,6 @@ class Sentinels:
         self.entries_by_id = {}  # Each has the object, so that its ID stays in use, and its path.
         self.reducers_by_type = {}
         self.class_names = set()
-        self.source_paths = []
-        self.loaded_constants = {}  # By path: each constant that reduce has received, and its pickle.
 
     def scan_modules(self):
         """Adds the constants of the modules that were imported since the previous call."""
@@ -39,44 +33,11 @@ class Sentinels:
             for name in sorted(sys.modules.keys() - self.scanned_names):
                 self.scanned_names.add(name)
                 if self._is_own_module(name):
-                    self.source_paths.append(os.path.join(self.directory, sys.modules[name].__file__))
                     self._scan_items(vars(sys.modules[name]).items(), (name,))
 
     def may_occur_in(self, data):
         self.scan_modules()
         return any(name in data for name in self.class_names) if self.class_names else False
-
-    def load_constant(self, path, data):
-        """Returns the constant at path, or a copy if that has another state or may be modified."""
-        try:
-            __import__(path[0])
-            item = sys.modules[path[0]]
-            for name in path[1:]:
-                item = item[name] if isinstance(item, (dict, list, tuple)) else vars(item)[name]
-            is_same = pickle.dumps(item, PICKLE_PROTOCOL) == data
-        except (AttributeError, LookupError, TypeError, pickle.PicklingError):
-            is_same = False  # The job has assigned another object to that name.
-        if not is_same or (path not in self.loaded_constants and self._may_be_modified(item)):
-            return pickle.loads(data)
-        self.loaded_constants[path] = item, data
-        return item
-
-    def check_constants(self):
-        """Raises ValueError if values that were one object have been modified as if they were copies."""
-        for path, (item, data) in self.loaded_constants.items():
-            if pickle.dumps(item, PICKLE_PROTOCOL) != data:
-                name = ".".join(map(str, path))
-                raise ValueError(f"the constant {name} was received as a value and modified; emit a copy")
-
-    def _may_be_modified(self, item):
-        """An accumulator such as ZERO = Totals() must arrive as a copy."""
-        if type(item) is object:
-            return False
-        self.scan_modules()
-        for names in map(_list_assigned_attributes, self.source_paths):
-            if any(name == _ANY_ATTRIBUTE or hasattr(item, name) for name in names):
-                return True
-        return False
 
     def _is_own_module(self, name):
         module = sys.modules.get(name)
@@ -119,47 +80,38 @@ class Sentinels:
 
     def _reduce_instance(self, item):
         reduced = item.__reduce_ex__(PICKLE_PROTOCOL)
-        if id(item) not in self.entries_by_id or not _has_only_scalars(reduced[2]):
+        if id(item) not in self.entries_by_id or not _is_label(item, reduced[2]):
             return reduced
         path = self.entries_by_id[id(item)][1]
         return _load_sentinel, (path, pickle.dumps(item, PICKLE_PROTOCOL))
 
 
-def _has_only_scalars(state):
-    """The state of an instance with slots is a pair of dicts."""
-    parts = state if type(state) is tuple else (state,)
-    return all(_is_immutable(tuple(part.values()) if type(part) is dict else part) for part in parts)
-
-
-def _is_immutable(item):
-    if type(item) is tuple:
-        return all(map(_is_immutable, item))
-    return type(item) in _SCALAR_TYPES or type(item).__module__ in _IMMUTABLE_MODULES
-
-
-@functools.lru_cache(maxsize=None)
-def _list_assigned_attributes(source_path):
-    """Returns the attributes to which a module's functions assign, other than its constructors."""
-    import ast  # Deferred: few jobs emit such a constant.
-
-    try:
-        with open(source_path, "rb") as file:
-            tree = ast.parse(file.read())
-    except (OSError, SyntaxError, ValueError):
-        return {_ANY_ATTRIBUTE}
-    names = set()
-    for function in ast.walk(tree):
-        if isinstance(function, ast.FunctionDef) and function.name not in _CONSTRUCTOR_NAMES:
-            for node in ast.walk(function):
-                if isinstance(node, ast.Attribute) and not isinstance(node.ctx, ast.Load):
-                    names.add(node.attr)
-                elif isinstance(node, ast.Name) and node.id == "setattr":
-                    names.add(_ANY_ATTRIBUTE)
-    return names
+def _is_label(item, state):
+    """Excludes what reduce may add to, such as ZERO = Totals(), which must arrive as a copy."""
+    parts = state if type(state) is tuple else (state,)  # An instance with slots has two dicts.
+    return all(
+        part is None or (type(part) is dict and all(type(value) is str for value in part.values()))
+        for part in parts
+    ) and all(
+        name.startswith("__") or type(value) is str or hasattr(value, "__get__")
+        for owner in type(item).__mro__
+        for name, value in vars(owner).items()
+        if name != "_abc_impl" and type(value) is not type(item)
+    )
 
 
 def _load_sentinel(path, data):
-    return SENTINELS.load_constant(path, data)
+    """Returns the constant at path, or a copy of the emitted object if their states differ."""
+    try:
+        __import__(path[0])
+        item = sys.modules[path[0]]
+        for name in path[1:]:
+            item = item[name] if isinstance(item, (dict, list, tuple)) else vars(item)[name]
+        if pickle.dumps(item, PICKLE_PROTOCOL) == data:
+            return item
+    except (AttributeError, LookupError, TypeError, pickle.PicklingError):
+        pass  # The job has assigned another object to that name.
+    return pickle.loads(data)
 
 
 SENTINELS = Sentinels()

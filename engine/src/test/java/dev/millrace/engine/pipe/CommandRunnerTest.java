@@ -321,6 +321,7 @@ class CommandRunnerTest {
         "echo a | tee >(cat >/dev/null; %s)",
         "parse() { %s; }; : \"$(cat <(parse))\"",
         "cat <(\n  %s <<END # )\n)\nEND\n)",
+        "{ echo a | tee >(cat >&3; %s >&3) | wc -l; } 3>&1",
         "%s & true & wait",
         "%s & true & wait -n; wait -n; wait",
         "start() { %s | cat >$1 & }; start a; start b; wait",

@@ -51,6 +51,15 @@ public final class LocalTrees {
     deleteTree(path, () -> {});
   }
 
+  /** Like {@link #deleteTree(Path)}, for temporary files that are not worth a failure. */
+  public static void deleteTreeQuietly(Path path) {
+    try {
+      deleteTree(path);
+    } catch (IOException _) {
+      // What could be deleted has been.
+    }
+  }
+
   /** Also calls {@code progressListener} for each entry of a directory. */
   public static void deleteTree(Path path, Runnable progressListener) throws IOException {
     try {
