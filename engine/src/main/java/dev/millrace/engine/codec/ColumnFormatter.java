@@ -4,23 +4,12 @@ import dev.millrace.api.internal.Utf8;
 import dev.millrace.engine.codec.DataType.Kind;
 import dev.millrace.engine.codec.RowBuffer.BrokenRowException;
 import java.math.BigDecimal;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** Formats encoded keys or values of one type as output columns, without creating their objects. */
 public final class ColumnFormatter {
-  private static final ClassValue<String[]> ENUM_NAMES =
-      new ClassValue<>() {
-        @Override
-        protected String[] computeValue(Class<?> type) {
-          return Arrays.stream(type.getEnumConstants())
-              .map(constant -> ((Enum<?>) constant).name())
-              .toArray(String[]::new);
-        }
-      };
-
   private final DataType[] columns;
   private final List<EncodedColumn> encodedColumns;
   private final Encoding encoding;
@@ -76,6 +65,10 @@ public final class ColumnFormatter {
 
   /** Returns the columns as text for a message; text that would break a row is quoted. */
   public String describeColumns(byte[] bytes, int offset, int length) {
+    return EnumNames.formatMessage(() -> formatColumns(bytes, offset, length));
+  }
+
+  private String formatColumns(byte[] bytes, int offset, int length) {
     var row = new RowBuffer();
     decoder.reset(bytes, offset, length);
     for (int index = 0; index < columns.length; index++) {
@@ -109,7 +102,7 @@ public final class ColumnFormatter {
       case DECIMAL -> readDecimal(encoding, decoder).toPlainString();
       case INSTANT -> decoder.readInstant().toString();
       case DATE -> decoder.readDate().toString();
-      case ENUM -> ENUM_NAMES.get(type.javaClass())[(int) decoder.readLong()];
+      case ENUM -> EnumNames.getName(type.javaClass(), (int) decoder.readLong());
       default -> throw new AssertionError(type);
     };
   }

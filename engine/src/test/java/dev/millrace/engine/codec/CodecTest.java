@@ -353,4 +353,24 @@ class CodecTest {
         .map(column -> column.name() + " " + column.kind())
         .containsExactly("key.first.first TEXT", "key.first.second ENUM", "key.second LONG");
   }
+
+  private enum Uninitializable {
+    FIRST,
+    SECOND;
+
+    static {
+      Integer.parseInt("no number");
+    }
+  }
+
+  @Test
+  void describingAKeyRunsNoInitializerOfTheJob() {
+    var batch = new RecordBatch(0, 0);
+    int length =
+        CodecGenerator.generateCodec(TypeResolver.resolveClass(Integer.class, "key"), Encoding.KEY)
+            .encode(1, batch, 0);
+    var formatter =
+        new ColumnFormatter(TypeResolver.resolveClass(Uninitializable.class, "key"), Encoding.KEY);
+    assertThat(formatter.describeColumns(batch.getBytes(), 0, length)).isEqualTo("SECOND");
+  }
 }
