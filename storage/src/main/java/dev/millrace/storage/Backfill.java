@@ -265,11 +265,19 @@ public final class Backfill {
     return Optional.empty();
   }
 
-  /** Returns whether {@code directory} exists, and has a visible entry or cannot be listed. */
+  /**
+   * Returns whether {@code directory} exists, and has a visible file below it or cannot be listed.
+   */
   public static boolean mayHoldRows(Storage storage, StoragePath directory)
       throws StorageUnavailableException {
     try {
-      return !storage.listDirectory(directory).stream().allMatch(FileStatus::isHidden);
+      for (FileStatus entry : storage.listDirectory(directory)) {
+        if (!entry.isHidden()
+            && (!entry.isDirectory() || entry.isLink() || mayHoldRows(storage, entry.path()))) {
+          return true;
+        }
+      }
+      return false;
     } catch (StorageUnavailableException e) {
       throw e;
     } catch (StorageException e) {

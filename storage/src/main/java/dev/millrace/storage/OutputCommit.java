@@ -119,8 +119,8 @@ public record OutputCommit(
 
   /**
    * Like {@link #publishOutput(Predicate, int)}, but fails rather than replace a directory whose
-   * digest is a key of {@code concurrentJobIdsByDigest}. A job must enter that map before its
-   * staging directory is deleted, even during this call.
+   * digest is a key of {@code concurrentJobIdsByDigest}. A job must enter that map before it
+   * publishes, even during this call.
    */
   public Outcome publishOutput(
       Predicate<OutputListing> isIntact, int umask, Map<String, String> concurrentJobIdsByDigest)
@@ -185,6 +185,7 @@ public record OutputCommit(
     StoragePath swap = workDirectory.resolve(SWAP_NAME);
     try {
       if (storage.exists(swap)) {
+        int knownCommitCount = concurrentJobIdsByDigest.size();
         ReplacedOutput old = ReplacedOutput.listReplaceable(storage, targets.output());
         ReplacedOutput.checkHoldsNoConcurrentOutput(
             targets.output(), old.listing(), concurrentJobIdsByDigest);
@@ -197,14 +198,22 @@ public record OutputCommit(
           permissions.restrictDirectory(getBadRecords());
         }
         moveOldOutputInto(swap);
+        // The listing has shown each of those jobs, by its output or by its staging directory.
+        if (concurrentJobIdsByDigest.size() == knownCommitCount) {
+          return true;
+        }
       }
     } catch (PathNotFoundException | PathExistsException _) {
       // There is no old output, or it has been moved.
     }
     try {
-      ReplacedOutput.checkMovedOutput(
-          storage, swap.resolve(OLD_NAME), targets.output(), concurrentJobIdsByDigest);
-      return true;
+      // No job can reach the moved output, so this listing shows the last commit into it.
+      if (!concurrentJobIdsByDigest.isEmpty()) {
+        ReplacedOutput.checkHoldsNoConcurrentOutput(
+            targets.output(),
+            OutputListing.listOutput(storage, swap.resolve(OLD_NAME)),
+            concurrentJobIdsByDigest);
+      }
     } catch (PathNotFoundException _) {
       // There was no old output, or it has been checked and sealed.
     }

@@ -110,27 +110,6 @@ record ReplacedOutput(FileStatus root, OutputListing listing) {
     }
   }
 
-  /**
-   * Throws if another job has written into {@code output} between its last listing and its move to
-   * {@code moved}, where no job can reach it.
-   */
-  static void checkMovedOutput(
-      Storage storage, StoragePath moved, StoragePath output, Map<String, String> jobIdsByDigest)
-      throws StorageException {
-    OutputListing listing =
-        OutputListing.listOutput(
-            storage,
-            moved,
-            file -> {
-              if (StagingLayout.isRootName(file.path().getName())) {
-                throw new StorageException(
-                    "Cannot overwrite %s, because another job has begun to write into it"
-                        .formatted(output));
-              }
-            });
-    checkHoldsNoConcurrentOutput(output, listing, jobIdsByDigest);
-  }
-
   /** A digest identifies an output under every path, such as a mount of a subdirectory. */
   static void checkHoldsNoConcurrentOutput(
       StoragePath output, OutputListing listing, Map<String, String> concurrentJobIdsByDigest)

@@ -134,9 +134,30 @@ class OutputCommitTest {
     assertThat(directory.resolve("output/2027/1/part-00000")).exists();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsTheOutputOfAJobThatCommitsJustBeforeTheMove(boolean hasEnded) throws IOException {
+  @Test
+  void listsNothingDuringTheSwapUnlessAnotherJobCommitsMeanwhile() throws IOException {
+    createFiles("output", "day=1/part-00000");
+    stageFiles("part-00000");
+    var watchedStorage =
+        (Storage)
+            Proxy.newProxyInstance(
+                Storage.class.getClassLoader(),
+                new Class<?>[] {Storage.class},
+                (_, method, arguments) -> {
+                  if (method.getName().startsWith("list")) {
+                    assertThat(directory.resolve("output")).exists();
+                  }
+                  return method.invoke(storage, arguments);
+                });
+
+    assertThat(
+            createCommit(watchedStorage, Overwrite.ALL)
+                .publishOutput(_ -> true, 0022, Map.of("digest", "earlier")))
+        .isEqualTo(Outcome.PUBLISHED);
+  }
+
+  @Test
+  void keepsTheOutputOfAJobThatCommitsJustBeforeTheMove() throws IOException {
     createFiles("output", "day=1/part-00000");
     stageFiles("part-00000");
     Map<String, String> jobIdsByDigest = new HashMap<>();
@@ -149,14 +170,9 @@ class OutputCommitTest {
                   if (method.getName().equals("publishIfAbsent")
                       && arguments[0].equals(getPath("output"))) {
                     createFiles("output", "day=2/part-00000");
-                    if (hasEnded) {
-                      jobIdsByDigest.put(
-                          OutputListing.listOutput(storage, getPath("output/day=2"))
-                              .computeDigest(),
-                          "backfill");
-                    } else {
-                      createFiles("output", ".millrace-" + UUID.randomUUID() + "/attempts/0");
-                    }
+                    jobIdsByDigest.put(
+                        OutputListing.listOutput(storage, getPath("output/day=2")).computeDigest(),
+                        "backfill");
                   }
                   return method.invoke(storage, arguments);
                 });
@@ -165,7 +181,7 @@ class OutputCommitTest {
     for (Storage leaderStorage : List.of(racingStorage, storage)) {
       OutputCommit commit = createCommit(leaderStorage, Overwrite.ALL);
       assertThatThrownBy(() -> commit.publishOutput(_ -> true, 0022, jobIdsByDigest))
-          .hasMessageContaining(hasEnded ? "the output of job backfill" : "has begun to write");
+          .hasMessageContaining("the output of job backfill");
     }
     assertThat(createCommit(storage, Overwrite.ALL).abortCommit()).isEqualTo(Outcome.ABORTED);
     assertThat(directory.resolve("output/day=2/part-00000")).exists();

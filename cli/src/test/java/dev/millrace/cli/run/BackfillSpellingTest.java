@@ -105,6 +105,15 @@ class BackfillSpellingTest extends LocalRunFixture {
   }
 
   @Test
+  void emptyDirectoriesOfAFailedBackfillPermitNoSecondSpelling() throws IOException {
+    Path table = createTable("part=0.10/site=a");
+    output = Files.createDirectories(table.resolve("part=0.1/site=b")).getParent();
+    Path job = writeJob("java.math.BigDecimal", "0.1");
+    assertThat(captureError(1, job, "--partition-by=part,site", "--overwrite"))
+        .contains("part=0.10");
+  }
+
+  @Test
   void comparesTheWholePath() throws IOException {
     Path table = createTable("part=07/site=a");
     Files.createDirectory(table.resolve("part=7"));

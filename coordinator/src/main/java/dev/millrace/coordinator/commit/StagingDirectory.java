@@ -14,6 +14,8 @@ import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
+import dev.millrace.storage.file.FileStorage;
+import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +40,11 @@ final class StagingDirectory {
     StoragePath getBadRecords() {
       return directory.resolve("bad-records");
     }
+  }
+
+  /** See {@link FileStorage#findUnmountedMountPoint}. */
+  interface MountTable {
+    Optional<Path> findUnmountedMountPoint(StoragePath path) throws StorageException;
   }
 
   private static final Pattern ROUND_NAME = Pattern.compile("round-([0-9]{1,9})");
@@ -131,7 +138,11 @@ final class StagingDirectory {
    * with {@code outputIdentity} proves that it is mounted, possibly at another mount point.
    */
   void requireMounted(String outputIdentity) throws StorageException {
-    if ((mount.isEmpty() ? resemblesMountPoint() : isUnmounted(storage, root, mount))
+    requireMounted(outputIdentity, new FileStorage()::findUnmountedMountPoint);
+  }
+
+  void requireMounted(String outputIdentity, MountTable mounts) throws StorageException {
+    if ((mount.isEmpty() ? isBelowBareMountPoint(mounts) : isUnmounted(storage, root, mount))
         && !isPublished(outputIdentity)) {
       throw new StorageUnavailableException(
           "The coordinator lacks the mount of "
@@ -144,11 +155,11 @@ final class StagingDirectory {
   }
 
   /** For a job of a release that recorded no mount. */
-  private boolean resemblesMountPoint() throws StorageException {
+  private boolean isBelowBareMountPoint(MountTable mounts) throws StorageException {
     return root.isLocal()
         && !storage.exists(root)
         && storage.findMount(root).isPresent()
-        && (!storage.exists(root.getParent()) || storage.listDirectory(root.getParent()).isEmpty());
+        && mounts.findUnmountedMountPoint(root).isPresent();
   }
 
   /**

@@ -256,7 +256,6 @@ class StagingDirectoryTest {
     request.getProgramBuilder().putAllSettings(new PipelineGraph(List.of(stage)).toSettings());
     JobPlan plan =
         createPlan().toBuilder()
-            .setOutputMount(new FileStorage().findMount(StoragePath.of(directory)).orElseThrow())
             .setPipeline(PipelinePlan.newBuilder().addStageNames("first"))
             .build();
     var planning =
@@ -301,20 +300,14 @@ class StagingDirectoryTest {
         .isInstanceOf(StorageResult.Planned.class);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"output", "table/output"})
-  void waitsForAnEmptyMountPointIfAnEarlierReleaseRecordedNoMount(String output)
-      throws IOException {
-    Path path = directory.resolve(output);
-    JobPlan plan =
-        JobPlanner.setStagingPaths(
-                JobPlan.newBuilder().setOutputUri(StoragePath.of(path).toString()), KEY)
-            .build();
-    var verification = new StorageOperation.VerifyStaging(KEY, plan, "identity");
-    assertThat(runOperation(verification)).isInstanceOf(StorageResult.Unavailable.class);
+  @Test
+  void waitsForABareMountPointIfAnEarlierReleaseRecordedNoMount() {
+    var staging = new StagingDirectory(new FileStorage(), createPlan());
+    assertThatThrownBy(() -> staging.requireMounted("identity", _ -> Optional.of(directory)))
+        .hasMessageContaining("lacks the mount");
 
-    Files.createDirectories(path.resolveSibling("other-output"));
-    assertThat(runOperation(verification)).isEqualTo(new StorageResult.StagingMissing());
+    assertThat(runOperation(new StorageOperation.VerifyStaging(KEY, createPlan(), "identity")))
+        .isEqualTo(new StorageResult.StagingMissing());
   }
 
   private JobPlan createPlan() {

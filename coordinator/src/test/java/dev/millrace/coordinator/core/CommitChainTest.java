@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.millrace.coordinator.core.state.DurableState;
+import dev.millrace.protocol.log.CommitDecided;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobEvicted;
 import dev.millrace.protocol.log.JobSubmitted;
@@ -66,9 +67,15 @@ class CommitChainTest {
   }
 
   private void commitJob(String jobId, long endEpochMillis) {
+    JobSubmitted submission = submitJob(jobId);
+    var decision =
+        CommitDecided.newBuilder()
+            .setJob(submission.getJob())
+            .setOutputDigest("digest of " + jobId);
+    state.applyRecord(LogRecord.newBuilder().setCommitDecided(decision).build());
     var ended =
         JobEnded.newBuilder()
-            .setSubmission(submitJob(jobId))
+            .setSubmission(submission)
             .setCommitted(true)
             .setOutputDigest("digest of " + jobId)
             .setEndEpochMillis(endEpochMillis);

@@ -115,7 +115,7 @@ final class ResubmissionPolicy {
           case CONTENT_UNVERIFIABLE ->
               "has committed, but the coordinator cannot check the content of "
                   + earlier.getOutputUri()
-                  + "; run millrace verify to check it, or pass --overwrite to replace it";
+                  + "; pass --overwrite to replace it, or check it with millrace verify if its report still lists the files";
           default ->
               "has committed, but "
                   + earlier.getOutputUri()

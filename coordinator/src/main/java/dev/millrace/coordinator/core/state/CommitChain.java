@@ -2,7 +2,6 @@ package dev.millrace.coordinator.core.state;
 
 import dev.millrace.protocol.log.CommittedOutput;
 import dev.millrace.protocol.log.ConcurrentCommits;
-import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.message.OverwriteMode;
@@ -16,8 +15,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outputs that have been committed since the submission of each active overwrite, in the order
- * of the log. Unlike the history, it depends on no clock and evicts nothing that is still needed.
+ * The outputs whose commit has been decided since the submission of each active overwrite, in the
+ * order of the log. Unlike the history, it depends on no clock and evicts nothing that is still
+ * needed.
  */
 final class CommitChain {
   /** An element of a linked list, which is reachable only as long as an overwrite precedes it. */
@@ -51,13 +51,13 @@ final class CommitChain {
     }
   }
 
-  void endJob(JobEnded job) {
-    String jobId = job.getSubmission().getRequest().getJobId();
+  /** The decision precedes the publication, so no output is visible before it is in the chain. */
+  void addDecision(String jobId, String outputDigest) {
+    appendOutput(CommittedOutput.newBuilder().setJobId(jobId).setDigest(outputDigest).build());
+  }
+
+  void removeJob(String jobId) {
     startsByJobId.remove(jobId);
-    if (job.getCommitted()) {
-      appendOutput(
-          CommittedOutput.newBuilder().setJobId(jobId).setDigest(job.getOutputDigest()).build());
-    }
   }
 
   /** Returns a view that any thread may read, and that also shows later commits. */
@@ -83,7 +83,8 @@ final class CommitChain {
         startsByJobId.values().stream()
             .min(Comparator.comparingLong(node -> node.index))
             .orElse(last);
-    if (first.next != null) {
+    // Even an empty record is needed, because the snapshot repeats decisions in another order.
+    if (!startsByJobId.isEmpty()) {
       var record = ConcurrentCommits.newBuilder().addAllOutputs(first.listLaterOutputs());
       startsByJobId.forEach(
           (jobId, start) -> record.putFirstIndexes(jobId, (int) (start.index - first.index)));

@@ -54,8 +54,11 @@ public final class DurableState {
               .putSpentAttempts(record.getAttemptSpent());
       case TIMES_RECORDED ->
           getJob(record.getTimesRecorded().getJob()).setTimes(record.getTimesRecorded().getTimes());
-      case COMMIT_DECIDED ->
-          getJob(record.getCommitDecided().getJob()).decideCommit(record.getCommitDecided());
+      case COMMIT_DECIDED -> {
+        JobLedger job = getJob(record.getCommitDecided().getJob());
+        job.decideCommit(record.getCommitDecided());
+        history.commits.addDecision(job.getId(), job.getOutputDigest());
+      }
       case CANCELLATION_DEFERRED ->
           getJob(record.getCancellationDeferred().getJob())
               .setDeferredCancellation(record.getCancellationDeferred().getMessage());

@@ -47,7 +47,7 @@ public final class JobHistory {
   }
 
   /**
-   * Returns the IDs, by output digest, of the jobs that have committed since the submission of an
+   * Returns the IDs, by output digest, of the commits that were decided since the submission of an
    * active overwrite. Any thread may read the map, which also shows later commits.
    */
   public Map<String, String> listConcurrentCommits(JobSubmitted submission) {
@@ -68,7 +68,7 @@ public final class JobHistory {
 
     String jobId = job.getSubmission().getRequest().getJobId();
     jobsById.put(jobId, job);
-    commits.endJob(job);
+    commits.removeJob(jobId);
     jobIdsWithStaging.add(jobId);
     if (job.getCommitted()) {
       releaseHeap(earlierCommitsById.remove(jobId));
