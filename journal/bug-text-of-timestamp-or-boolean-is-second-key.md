@@ -1,4 +1,4 @@
-# Read as text, a timestamp or a boolean was two keys
+# Read as text, a timestamp or a boolean was two keys (partly open)
 
 Found by a model testing related cases.
 
@@ -7,6 +7,8 @@ Found by a model testing related cases.
 - **Fix.** For each text column, a map reports the stored types that it read (boolean, timestamp, date, time of day, UUID), and the types for which a text may be another spelling. One type in both masks fails the job.
   Cells are never rewritten, because Millrace must read its own text `True` back equal. A text is not parsed: a date may be ambiguous, and a JSON number may count milliseconds. Only a column that some file stores in the type can fail.
   A JSON member that holds `true` in one object and `"yes"` in another is still read. The first version exempted all strings and numbers for that reason, and a model testing it found two keys beside the Parquet string `True`.
-  As for numbers, two named inputs have separate columns.
+  So that one type reads a flag whose Parquet column changed from an integer, a `boolean` reads 0 and 1, as it does in a cell.
 - **Test.** `MixedFormatsTest`, `OutputColumnsTest.booleanReadAsTextIsOneKey` and `InputTallyTest.columnFailsTheJobOnlyIfAStoredTypeAlsoHasNoncanonicalText`.
 - **Cost.** Such a job fails even if it parses the text itself. Two optional fields in `MapResult`. Each text of up to 64 bytes is searched for a digit until its column has shown one; not timed.
+- **Open.** Two named inputs have separate columns, as for numbers, so a join by text misses `True` beside `true`. The engine does not see which columns the job's code puts in its key. Comparing equal names would refuse every join of Parquet and CSV
+  that merely copies a `timestamp` from each, and miss keys of different names; that was not built. Expected to fail: `MixedFormatsTest.otherSpellingInTheOtherInputOfAJoinFailsTheJob`.

@@ -86,7 +86,9 @@ public final class TextSpellings {
         && hasNonzeroDigit(bytes, start, end)) {
       noncanonicalTypeMask |= TEMPORAL_TYPES & ~findCanonicalType(bytes, start, end);
     }
-    if (length == UUID_DIGIT_COUNT || (length == UUID_LENGTH && hasUpperCase(bytes, start))) {
+    if (length == UUID_DIGIT_COUNT
+        || (length == UUID_LENGTH + 2 && bytes[start] == '{')
+        || (length == UUID_LENGTH && hasUpperCase(bytes, start))) {
       noncanonicalTypeMask |= UUID;
     }
   }
@@ -94,6 +96,10 @@ public final class TextSpellings {
   /** The first letter and the length exclude most texts without decoding them. */
   private static boolean isNoncanonicalBoolean(byte[] bytes, int start, int end) {
     int length = end - start;
+    if (length == "1.0".length() && bytes[start + 1] == '.') {
+      // pandas writes a flag so in a column of floats.
+      return (bytes[start] == '0' || bytes[start] == '1') && bytes[start + 2] == '0';
+    }
     if (length != 1
         && (length == 0
             || length > BOOLEAN_INITIALS.length()

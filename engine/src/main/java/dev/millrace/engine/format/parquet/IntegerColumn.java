@@ -34,6 +34,15 @@ final class IntegerColumn extends ValueColumn {
   }
 
   @Override
+  public boolean getBoolean(int row) {
+    long value = readBits(row);
+    if (value != 0 && value != 1) {
+      throw createInexactError(row, "a boolean");
+    }
+    return value == 1;
+  }
+
+  @Override
   public double getDouble(int row) {
     long value = readBits(row) & mask;
     return value >>> 53 == 0 ? (double) value : super.getDouble(row);

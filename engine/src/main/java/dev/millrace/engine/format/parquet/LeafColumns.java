@@ -62,8 +62,8 @@ final class LeafColumns {
         || kind == Kind.ANY
         || switch (column) {
           case BinaryColumn _ -> kind != Kind.RECORD && kind != Kind.LIST;
-          case IntegerColumn _, DecimalColumn _, FloatingPointColumn _ ->
-              NUMBER_KINDS.contains(kind);
+          case IntegerColumn _ -> NUMBER_KINDS.contains(kind) || kind == Kind.BOOLEAN;
+          case DecimalColumn _, FloatingPointColumn _ -> NUMBER_KINDS.contains(kind);
           case TemporalColumn _ -> kind == Kind.INSTANT || kind == Kind.DATE;
           case BooleanColumn _ -> kind == Kind.BOOLEAN;
           default -> false;

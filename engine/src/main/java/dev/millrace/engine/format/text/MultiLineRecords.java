@@ -79,7 +79,7 @@ final class MultiLineRecords {
 
   /**
    * Returns whether each of {@code lines} is a record without the padding of a text, with numbers
-   * in the same columns as the others. Two lines need a number.
+   * in the same columns as the others. Without a number they may be SQL or a list.
    */
   private static boolean areWholeRows(TextLayout layout, List<SampleRow> lines) {
     int width = layout.guessedFieldCount();
@@ -93,7 +93,7 @@ final class MultiLineRecords {
                         && !isIndentedText(line)
                         && (header == null || header.recordTest().test(line.values)))
         && lines.stream().map(MultiLineRecords::markNumbers).distinct().count() == 1
-        && (lines.size() > 2 || haveNumbersInOneColumn(lines, width));
+        && haveNumbersInOneColumn(lines, width);
   }
 
   private static List<Boolean> markNumbers(SampleRow line) {

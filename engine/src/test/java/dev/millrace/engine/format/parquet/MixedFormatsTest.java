@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.api.Emitter;
+import dev.millrace.api.JoinMapper;
 import dev.millrace.api.Mapper;
+import dev.millrace.api.Output;
+import dev.millrace.api.Pipeline;
+import dev.millrace.api.Reducer;
 import dev.millrace.engine.testing.JobTester;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,6 +70,8 @@ final class MixedFormatsTest {
         "true | True",
         "false | f",
         "true | 1",
+        "true | 1.0",
+        UUID_LITERAL + "| {a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11}",
         "TIMESTAMP '2027-01-07 09:00:00' | 2027-01-07 09:00:00",
         "TIMESTAMP '2027-01-07 09:00:00' | 2027-01-07T09:00:00",
         "TIMESTAMP '2027-01-07 09:00:00' | 2027-01-07T09:00:00.000Z",
@@ -151,6 +158,57 @@ final class MixedFormatsTest {
         createTester(PrintTexts.class, "true").addInputFile("b.parquet", writeParquet(expression)));
     assertTwoKeys(
         createTester(PrintTexts.class, expression).addInputFile("b.json", "{\"value\":true}"));
+  }
+
+  record BooleanRow(boolean value) {}
+
+  static class PrintBooleans extends PrintRows<BooleanRow> {}
+
+  @Test
+  void integerFlagIsABooleanAsInACell() throws Exception {
+    JobTester tester =
+        createTester(PrintBooleans.class, "true")
+            .addInputFile("b.parquet", writeParquet("unnest([0, 1, 2])"));
+    assertThatThrownBy(tester::runJob).hasMessageContainingAll("Bad record", "2 is not exactly");
+    assertThat(tester.setMaxBadRecords(1).runJob().getRows())
+        .containsExactly("true", "false", "true");
+  }
+
+  static class JoinTexts
+      implements JoinMapper<TextRow, TextRow, String, Void>, Reducer<String, Void> {
+    @Override
+    public void mapLeft(TextRow row, Emitter<String, Void> output) {
+      output.emit(row.value(), null);
+    }
+
+    @Override
+    public void mapRight(TextRow row, Emitter<String, Void> output) {
+      output.emit(row.value(), null);
+    }
+
+    @Override
+    public void reduce(String key, Iterable<Void> values, Output output) {
+      output.write();
+    }
+  }
+
+  static class JoinInputs implements Pipeline {
+    @Override
+    public void define(Graph graph) {
+      graph.addJoin("joined", JoinTexts.class, graph.getInput(), graph.getInput("right")).publish();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "text-of-timestamp-or-boolean-is-second-key",
+      message = "to raise a throwable")
+  void otherSpellingInTheOtherInputOfAJoinFailsTheJob() throws Exception {
+    JobTester tester =
+        JobTester.forPipeline(JoinInputs.class)
+            .addInputFile("a.parquet", writeParquet("true"))
+            .addNamedInputFile("right", "b.csv", toCsv("True"));
+    assertThatThrownBy(tester::runPipeline).hasMessageContaining("two keys");
   }
 
   @Test

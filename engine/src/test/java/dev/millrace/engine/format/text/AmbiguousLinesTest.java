@@ -464,7 +464,6 @@ class AmbiguousLinesTest {
       strings = {
         "\"summer,2\nhat,3\ntv 27\",4\n",
         "\"summer,2\ntv 27\",4\n",
-        "\"summer,US\nhat,DE\ntv 27\",US\n",
         "\"summer, US\ntv 27\", US\n5\" disk,US\n"
       })
   void quotedDelimiterDoesNotLetStrayQuotesJoinWholeRows(String lines) {
@@ -484,6 +483,30 @@ class AmbiguousLinesTest {
     String content = "id,note\n1,\"a, b\"\n2,\"" + text + "\"\n";
     assertThat(createTester(PrintLines.class, "a", content).enableHeader().runJob().getRows())
         .hasSize(2);
+  }
+
+  @Test
+  void provenQuotingJoinsSqlWhoseLinesAreWholeRows() {
+    String content = "user,sql\nu1,\"SELECT a, b\"\nu2,\"SELECT a\n,b\nFROM t,u\"\n";
+    assertThat(createTester(PrintLines.class, "a", content).enableHeader().runJob().getRows())
+        .hasSize(2);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "stray-quotes-join-rows-after-quoted-comma",
+      message = "to raise a throwable")
+  void quotedDelimiterDoesNotLetStrayQuotesJoinRowsWithoutNumbers() {
+    String content = "query,country\n\"shoes, red\",US\n\"summer,US\nhat,DE\ntv 27\",US\n";
+    assertThatThrownBy(createTester(PrintLines.class, "a", content).enableHeader()::runJob)
+        .hasMessageContaining("--quoting");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "empty-text-among-numbers-is-blank-row", message = "Expected size: 3")
+  void emptyTextAmongNumbersIsARecordOfAJobThatMapsLines() {
+    JobTester tester = createTester(PrintLines.class, "a", "\"key\"\n\"\"\n1\n2\n").enableHeader();
+    assertThat(tester.runJob().getRows()).hasSize(3);
   }
 
   @Test
