@@ -82,15 +82,17 @@ public final class TriedWorkers {
   }
 
   public boolean acceptsWorker(Worker worker, Cluster cluster) {
-    if (isUntried(worker, cluster) || lossCount >= MAX_LOSS_COUNT) {
+    Evidence evidence = getEvidence(worker);
+    if ((isLastAttempt ? evidence == Evidence.NONE : isUntried(worker, cluster))
+        || lossCount >= MAX_LOSS_COUNT) {
       return true;
     }
-    Evidence evidence = getEvidence(worker);
-    // A worker that restarts is worth the wait if the job has shown that it can run somewhere.
-    boolean awaitsAbsentWorkers = suspectsMachine && job.hasResult();
-    if ((awaitsAbsentWorkers || isLastAttempt)
-        && evidence == Evidence.FAILED
-        && cluster.expectsUnknownWorker()) {
+    // A worker that restarts is worth the wait if one more failure would fail the job, or if the
+    // job has shown that it can run somewhere.
+    boolean awaitsAbsentWorkers = isLastAttempt || (suspectsMachine && job.hasResult());
+    if (evidence == Evidence.FAILED
+        ? awaitsAbsentWorkers && cluster.expectsUnknownWorker()
+        : isLastAttempt && cluster.expectsUnknownHost()) {
       return false;
     }
     Stream<Worker> candidates =
