@@ -278,9 +278,10 @@ class RecoveryTest {
     assertThat(cluster.hasJobWithoutWorker()).isTrue();
   }
 
-  @Test
-  void aJobLacksAWorkerWhileAllOfThemHaveFaults() {
-    job.outcomeEditor = (_, ended) -> ended.getFailureBuilder().setCause(FailureCause.WORKER_FAULT);
+  @ParameterizedTest
+  @ValueSource(strings = {"WORKER_FAULT", "STORAGE_UNAVAILABLE"})
+  void aJobLacksAWorkerWhileAllOfThemHaveFaults(FailureCause cause) {
+    job.outcomeEditor = (_, ended) -> ended.getFailureBuilder().setCause(cause);
     cluster.submitJob(job);
     cluster.runFor(60_000);
     assertThat(cluster.hasJobWithoutWorker()).isTrue();

@@ -14,6 +14,7 @@ import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.VerifyMode;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
@@ -260,6 +261,93 @@ class RetryTest {
     healthy.paused = false;
 
     pair.awaitCommit(longJob);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"restart, 1", "restart, 5", "drain, 1", "failover, 5"})
+  void theLastAttemptWaitsForAnAbsentHealthyWorker(String absence, int brokenWorkerCount) {
+    ModelCluster small = ModelCluster.withWorkers(1);
+    ModelWorker healthy = small.workers.getFirst();
+    small.addHost(brokenWorkerCount);
+    small.runFor(2_000);
+    ModelJob single = createJobThatRunsOnlyOn(healthy.id);
+    if (absence.equals("drain")) {
+      small.sendRequest(new Request.DrainWorker(ModelCluster.ADMINISTRATOR, healthy.id, true));
+    } else {
+      healthy.killProcess();
+    }
+    small.submitJob(single);
+    if (absence.equals("failover")) {
+      small.restartCoordinator();
+    }
+    small.runFor(60_000);
+
+    if (absence.equals("drain")) {
+      small.sendRequest(new Request.DrainWorker(ModelCluster.ADMINISTRATOR, healthy.id, false));
+    } else {
+      healthy.restartProcess(/* keepDisk= */ true);
+    }
+
+    assertThat(small.awaitCommit(single).attempts().failed()).isEqualTo(3);
+  }
+
+  @Test
+  void aConcurrentAttemptOnTheBrokenWorkerDoesNotSpendTheLastOne() {
+    ModelCluster small = createClusterWithABusyFirstWorker(1);
+    ModelJob single = createJobThatRunsOnlyOn("worker-0");
+    single.request.setVerify(VerifyMode.VERIFY_ALL).setMaxAttempts(2);
+    small.submitJob(single);
+
+    assertThat(small.awaitCommit(single).attempts().failed()).isEqualTo(2);
+  }
+
+  @Test
+  void aLargeLastAttemptWaitsBehindAHigherPriorityAndSaysWhy() {
+    ModelCluster small = createClusterWithABusyFirstWorker(2);
+    ModelJob single = createJobThatRunsOnlyOn("worker-0");
+    single.request.setTaskMemoryBytes(2 * ModelWorker.SLOT_MEMORY_BYTES);
+    small.submitJob(single);
+    small.runFor(100_000);
+
+    assertThat(small.getStatus(single).summary().waitingFor())
+        .isEqualTo("another worker to retry Map 0. The latest failure: USER_CODE: injected");
+    assertThat(small.awaitCommit(single).attempts().started()).isLessThan(8);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "failing-job-waits-for-busy-host", message = "the job's failure")
+  void aLargeTaskThatFailsEverywhereFailsItsJobBehindAHigherPriority() {
+    ModelCluster small = createClusterWithABusyFirstWorker(2);
+    ModelJob single = createJobThatRunsOnlyOn("no-worker");
+    single.request.setTaskMemoryBytes(2 * ModelWorker.SLOT_MEMORY_BYTES);
+    small.submitJob(single);
+    small.runFor(150_000);
+
+    assertThat(small.getStatus(single).summary().failure()).as("the job's failure").isNotNull();
+  }
+
+  /** A higher priority holds one of its slots for 200 s. The second worker has two idle slots. */
+  private static ModelCluster createClusterWithABusyFirstWorker(int slotCount) {
+    ModelCluster small = ModelCluster.withWorkers(0);
+    small.addWorkers(1, slotCount);
+    ModelJob urgent = new ModelJob("urgent", 1, 0);
+    urgent.mapCpuMillis = 200_000;
+    urgent.request.setPriority(8).setVerify(VerifyMode.VERIFY_OFF).setBackupsEnabled(false);
+    small.submitJob(urgent);
+    small.runFor(100);
+    small.addWorkers(1, 2);
+    return small;
+  }
+
+  private static ModelJob createJobThatRunsOnlyOn(String healthyWorkerId) {
+    ModelJob single = new ModelJob("single", 1, 0);
+    single.outcomeEditor =
+        (workerId, ended) -> {
+          if (!workerId.equals(healthyWorkerId)) {
+            ended.getFailureBuilder().setCause(FailureCause.USER_CODE).setMessage("injected");
+          }
+        };
+    return single;
   }
 
   @Test

@@ -161,8 +161,15 @@ public final class RetryPolicy {
           failJob(attempt, "ran out of memory twice, last", message);
         }
       }
-      case USER_CODE, EXECUTOR_EXIT, SCRATCH_LIMIT, NO_PROGRESS, UNRECOGNIZED ->
+      case USER_CODE, EXECUTOR_EXIT, SCRATCH_LIMIT, NO_PROGRESS, UNRECOGNIZED -> {
+        // A concurrent attempt may have left only the last one, which belongs to another worker.
+        Task task = attempt.getTask();
+        if (!isOnLastAttempt(task)
+            || task.needsSkipConfirmation()
+            || task.acceptsWorker(attempt.getWorker(), cluster)) {
           spendAttempt(attempt, message);
+        }
+      }
       case EXECUTOR_KILLED, ARTIFACT_MODIFIED -> countAmbiguousFailure(attempt, message);
       case RESOURCE_ERROR -> {
         attempt.getTask().getTriedWorkers().addFailedWorker(attempt.getWorker());
@@ -296,10 +303,14 @@ public final class RetryPolicy {
   /** Keeps a task whose next failure would fail its job from the workers on which it has failed. */
   private static void restrictLastAttempt(Task task) {
     AttemptSpent spent = task.getStage().getWinners().getSpentAttempts(task.getIndex());
-    if (spent.getHostsByWorkerIdCount() > 0
-        && spent.getSpentCount() + 1 == task.getJob().getLedger().getRequest().getMaxAttempts()) {
+    if (spent.getHostsByWorkerIdCount() > 0 && isOnLastAttempt(task)) {
       task.getTriedWorkers().restrictLastAttempt(spent.getHostsByWorkerIdMap());
     }
+  }
+
+  private static boolean isOnLastAttempt(Task task) {
+    return task.getStage().getWinners().getSpentAttempts(task.getIndex()).getSpentCount() + 1
+        == task.getJob().getLedger().getRequest().getMaxAttempts();
   }
 
   /** Records for the job's report that a map's rerun had a different digest. */

@@ -260,7 +260,14 @@ final class Preemptor {
     return (queued.getStage().isMap() && !job.getFetchingReducers().isEmpty())
         || cluster
                 .getIdleWorkers()
-                .scanHealthyWorkers(idle -> Placement.hasEnoughFreeSlots(job, idle) ? idle : null)
+                .scanHealthyWorkers(
+                    idle ->
+                        Placement.hasEnoughFreeSlots(job, idle)
+                                && queued.listRunningMembers().stream()
+                                    .allMatch(
+                                        member -> member.getTask().acceptsWorker(idle, cluster))
+                            ? idle
+                            : null)
             != null;
   }
 

@@ -281,12 +281,15 @@ public final class Scheduler {
         : jobs.stream().anyMatch(lacksWorker);
   }
 
-  /** Returns whether {@code job} gets nothing but faults from {@code worker}, as of a full disk. */
+  /**
+   * Returns whether {@code job} gets nothing but faults from {@code worker}, as without disk space
+   * or storage.
+   */
   private static boolean keepsFailing(Job job, Worker worker) {
     AttemptFailure failure = job.getInfrastructureFailure();
     JobWorker jobWorker = job.findJobWorker(worker);
     return failure != null
-        && failure.getCause() == FailureCause.WORKER_FAULT
+        && (failure.getCause() == FailureCause.WORKER_FAULT || job.isStorageUnavailable())
         && jobWorker != null
         && jobWorker.getConsecutiveFailureCount() >= MIN_WORKER_FAULT_COUNT;
   }

@@ -10,6 +10,7 @@ import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.recovery.FetchFailurePolicy;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.view.AttemptReason;
+import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.TaskCounts;
 import dev.millrace.coordinator.core.view.UnfinishedPartition;
 import java.util.Collections;
@@ -17,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates a job's progress and says what it is waiting for. */
 public final class JobExplainer {
@@ -132,6 +134,14 @@ public final class JobExplainer {
       return "a worker that has the job's file: paths and its user's account";
     }
     Stage runnable = job.findRunnableStage();
+    Task retried = findTaskAwaitingOtherWorker(job, runnable);
+    List<AttemptView> failures = job.getTimeline().listRecentFailures();
+    if (retried != null && !failures.isEmpty()) {
+      return "another worker to retry "
+          + retried
+          + ". The latest failure: "
+          + String.valueOf(failures.getFirst().message()).lines().findFirst().orElse("");
+    }
     if (runnable != null && job.getHeldSlotCount() == 0) {
       return explainIdleJob(runnable);
     }
@@ -155,6 +165,21 @@ public final class JobExplainer {
     return running.isEmpty()
         ? "a free slot: " + stage.getRunningCount() + " attempt(s) queued at workers"
         : running.size() + " running attempt(s); " + describeAttempt(running.getFirst());
+  }
+
+  /** Returns the task that keeps an idle job from the idle workers, because it failed there. */
+  private @Nullable Task findTaskAwaitingOtherWorker(Job job, @Nullable Stage runnable) {
+    Stage stage = job.getMaps().getWinners().isComplete() ? job.getReduces() : job.getMaps();
+    if (cluster.getIdleWorkers().isEmpty() || streamSlotHolders(stage).findAny().isPresent()) {
+      return null;
+    }
+    Task next =
+        stage.getRunning().isEmpty()
+            ? (runnable == null ? null : runnable.getPending().getAll().findFirst())
+            : stage.getRunning().getFirst().getTask();
+    return next != null && next.requiresOtherWorker() && !next.needsSkipConfirmation()
+        ? next
+        : null;
   }
 
   private String explainIdleJob(Stage runnable) {
