@@ -17,4 +17,5 @@ An expansion of `**` whose ordinary matches are all in other directories and at 
 
 **Test.** `InputListerTest.refusesAnUncommittedDirectoryThatAShellHasSpelledOut`, `refusesALoneTemporaryDirectoryThatAShellHasSpelledOut`, `refusesAnExpandedGlobAfterAnotherFileHasArrived` and `acceptsTheHarmlessEntriesOfAnExpandedGlob`.
 
-**Cost.** A user who names such an entry on purpose beside ordinary ones, or names `_temporary`, must put braces around that name.
+**Cost.** A user who names such an entry on purpose beside ordinary ones, or names `_temporary`, must put braces around that name. That includes `logs/2027/events.tsv` with `work.tmp/corrections.tsv`
+(`named-temporary-directory-is-refused`), which 0.3.0 read: it is also what `**/*.tsv` expands to.

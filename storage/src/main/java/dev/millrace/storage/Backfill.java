@@ -41,6 +41,10 @@ public final class Backfill {
   /** A day without rows may hold only such a file. */
   private static final Pattern DESCRIPTION_FILE = Pattern.compile("(?i)manifest|schema|readme");
 
+  /** The files of Spark, pyarrow, DuckDB and Hive. Others may lie beside a table's partitions. */
+  private static final Pattern TABLE_FILE =
+      Pattern.compile("part-([mr]-)?\\d.*|data_\\d+\\..*|\\d{6}_\\d+.*");
+
   private static final int MAX_LISTING_COUNT = 256;
 
   /** Compares the escaped value of a directory with that of a partition of the output's path. */
@@ -186,9 +190,10 @@ public final class Backfill {
       for (StoragePath sibling : siblings) {
         String[] other = sibling.getName().split("=", 2);
         String column = normalizeColumn(other[0]);
-        if (column.equals(normalizeColumn(own[0]))
-            ? !other[0].equals(own[0]) && other[1].equals(own[1])
-            : columns.contains(column) && columns.contains(normalizeColumn(own[0]))) {
+        if ((column.equals(normalizeColumn(own[0]))
+                ? !other[0].equals(own[0]) && other[1].equals(own[1])
+                : columns.contains(column) && columns.contains(normalizeColumn(own[0])))
+            && mayHoldRows(storage, sibling, /* countsStaging= */ true)) {
           throw new IllegalArgumentException(
               "Output %s could repeat rows of %s; name the partition columns with the table's spelling and in its order"
                   .formatted(output, sibling));
@@ -234,9 +239,11 @@ public final class Backfill {
       String name = entry.path().getName();
       if (!entry.isHidden()
           && (entry.isDirectory()
-              ? entry.path().isPartition() && !normalizeColumn(name.split("=", 2)[0]).equals(column)
+              ? entry.path().isPartition()
+                  && !normalizeColumn(name.split("=", 2)[0]).equals(column)
+                  && mayHoldRows(storage, entry.path(), /* countsStaging= */ true)
               : isFirst
-                  && partition.getParent().isPartition()
+                  && (partition.getParent().isPartition() || TABLE_FILE.matcher(name).matches())
                   && entry.length() > 0
                   && !DESCRIPTION_FILE.matcher(name).find())) {
         throw new IllegalArgumentException(
@@ -270,10 +277,19 @@ public final class Backfill {
    */
   public static boolean mayHoldRows(Storage storage, StoragePath directory)
       throws StorageUnavailableException {
+    return mayHoldRows(storage, directory, /* countsStaging= */ false);
+  }
+
+  /** With {@code countsStaging}, the rows that an active job has yet to commit count too. */
+  private static boolean mayHoldRows(Storage storage, StoragePath directory, boolean countsStaging)
+      throws StorageUnavailableException {
     try {
       for (FileStatus entry : storage.listDirectory(directory)) {
-        if (!entry.isHidden()
-            && (!entry.isDirectory() || entry.isLink() || mayHoldRows(storage, entry.path()))) {
+        if (entry.isHidden()
+            ? countsStaging && StagingLayout.isRootName(entry.path().getName())
+            : !entry.isDirectory()
+                || entry.isLink()
+                || mayHoldRows(storage, entry.path(), countsStaging)) {
           return true;
         }
       }

@@ -61,6 +61,10 @@ class BackfillTableFileTest {
     "dt=1/data_0.parquet, dt=1/metric=io",
     "dt=1/data_0.csv, dt=1/metric=io",
     "dt=1/000000_0, dt=1/metric=io",
+    "part-0.parquet, metric=io",
+    "data_0.csv, metric=io",
+    "000000_0, metric=io",
+    "site=b/.millrace-00000000-0000-0000-0000-000000000000/attempts/a, metric=io",
     "dt=1/part-00000-1f2e.c000.csv, dt=1/metric=io"
   })
   void refusesAPartitionOfAColumnThatTheTableLacksAtThatLevel(
@@ -92,6 +96,16 @@ class BackfillTableFileTest {
     Files.writeString(table.resolve("dt=1/notes.txt"), "checked");
 
     assertThatCode(() -> checkBackfill(table, "dt=1/metric=io")).doesNotThrowAnyException();
+  }
+
+  @Test
+  void acceptsAFirstPartitionBesideAnInputAndAnEmptyPartition(@TempDir Path table)
+      throws IOException {
+    Files.writeString(table.resolve("events.csv"), "rows");
+    Files.createDirectories(table.resolve("site=b/dt=1"));
+    Files.createDirectories(table.resolve("Metric=io"));
+
+    assertThatCode(() -> checkBackfill(table, "metric=io")).doesNotThrowAnyException();
   }
 
   private static void checkBackfill(Path table, String name) throws IOException {
