@@ -26,7 +26,12 @@ would fail one that appends to a log.
 different releases, or different content in a script, now fail a job. So does a data file that changes, even in rows that the job ignores.
 A Python task reads each such file once more.
 
-**Open.** A streaming program, or a native library in Python, can open any file of its machine, and a command can write a file that it reads. Only tracing its system calls would show which, and even then not whether a file that changes
+A model checking the data files found that a command's own temporary file, and a cache that Python saves by a rename, failed the job
+(own-temporary-file-fails-command), and that a resolved shipped file prevented reattaching (python-resolved-side-file-runs-again). Only a command's first pipeline
+is compared now, and neither shipped files nor directories in which a Python task writes.
+
+**Open.** A file that changes between a Python task's start and its `open` may be a child's output, and is not compared
+(python-rate-change-after-task-start-commits). A streaming program, or a native library in Python, can open any file of its machine, and a command can write a file that it reads. Only tracing its system calls would show which, and even then not whether a file that changes
 is an input or a log. `StreamingJobTest.fileThatAProgramReadsAndThatChangesDoesNotCommit` is expected to fail.
 
 **Later finds**, by models checking the fix. installed-script-after-cd-mixes-results: `cd /opt/app && ./normalize` and `timeout 60 normalize` were not compared, because

@@ -1,15 +1,16 @@
-# A second load of a side file returned the modified first one
+# A second load of a side file returns the modified first one (open)
 
 Found by a model testing the clients. `setUp` loaded a price list twice through one helper and discounted one of the results. Both were one object, so
 the discount was 0 for 20. Release 0.3.0 has it too.
 
-**Cause.** The cache of parsed files was checked for changes only between tasks.
+**Cause.** A parser without captured variables runs once, as the manual promises, so both calls return one object.
 
-**Fix.** The job fails if `setUp` has repeated a call and the result has changed when it returns. The manual says that repeated calls return one object.
+**Not fixed.** Two fixes were undone before a release, because models checking them found correct jobs that they broke.
 
-**Rejected.** The first fix parsed the file again for each call in `setUp`. A model checking it showed a job that relies on the released promise of one
-object: its elements had no `equals`, and it billed 0 for 10 (side-file-loads-lose-identity, never released).
+- Parsing again for each call in `setUp`: a job that relies on one object, whose elements have no `equals`, billed 0 for 10 (side-file-loads-lose-identity).
+- Failing if `setUp` repeats a call and the result changes: that failed a table with a lazy index, and missed a `ConcurrentHashMap` and a change in `map`
+  (side-file-second-load-is-modified-later).
 
-**Test.** `JobFeaturesTest.twoLoadsOfASideFileInSetUpAreOneObjectThatMustNotChange`.
+The manual now says that a repeated call returns the same object.
 
-**Cost.** The result of a repeated call is hashed once more in each task.
+**Test.** `JobFeaturesTest.twoLoadsOfASideFileAreIndependent` is expected to fail.

@@ -452,7 +452,7 @@ class PythonSemanticsTest extends LocalRunFixture {
   @CsvSource({
     "'os.system(f\"echo {line} >{PATH}; sleep 0.05\")', 1",
     "PATH.write_text(line), 0",
-    "pass, 0"
+    "'PATH.with_name(\"new\").write_text(line); PATH.with_name(\"new\").replace(PATH)', 0", "pass, 0"
   })
   void dataFileThatAnotherProcessChangesFailsTheJob(String update, int expectedExitCode)
       throws IOException {

@@ -225,7 +225,7 @@ class StreamingJobTest extends LocalRunFixture {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"paste - %s", "awk 1 '%s' -", "cat; while read -r a; do echo $a; done <%s"})
+      strings = {"paste - %s", "awk 1 '%s' -", "set -e; cat | paste - /dev/fd/3 3<%s"})
   void dataFileThatACommandNamesAndThatChangesFailsTheJob(String reader) throws IOException {
     writeInput("a", "c1\nc1\n");
     Path rate = writeFile("rate", "3\n");
@@ -241,6 +241,14 @@ class StreamingJobTest extends LocalRunFixture {
   void failedCommandMayLeaveANamedPipe() throws IOException {
     writeInput("a", "a\n");
     assertThat(captureError(1, "--mapper", "cat; mkfifo pipe; exit 3")).contains("status 3");
+  }
+
+  @Test
+  void commandMayReadAFileThatItsProgramHasWritten() throws IOException {
+    writeInput("a", "c1\nc2\n");
+    Path split = directory.resolve("split");
+    String mapper = "sh %s; sort %s".formatted(writeFile("save", "cat >" + split), split);
+    assertThat(computeParts("--mapper", mapper, "--split-size=3")).containsExactly("c1\t\nc2\t\n");
   }
 
   @Test

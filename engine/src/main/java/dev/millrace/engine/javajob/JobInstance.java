@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** One instance of the user's class, its life cycle, and the context that it sees. */
 final class JobInstance implements JobContext {
@@ -31,11 +30,6 @@ final class JobInstance implements JobContext {
   private final Phase phase;
   private final JobParameters parameters;
   private final SideFiles sideFiles;
-
-  /** By the file's name and the parser's class, whether setUp has loaded it more than once. */
-  private final Map<Map.Entry<String, Class<?>>, Boolean> repeatedLoads = new ConcurrentHashMap<>();
-
-  private boolean isSetUp;
 
   @SuppressWarnings("unchecked") // The codecs check the classes of keys and values.
   JobInstance(
@@ -116,10 +110,8 @@ final class JobInstance implements JobContext {
     } catch (Throwable thrown) {
       throw guard.toFailure("setUp failed", thrown);
     }
-    isSetUp = true;
     try {
       guard.throwIfFailed();
-      repeatedLoads.forEach(this::checkRepeatedLoad);
       loop.run();
     } catch (RuntimeException | Error failure) {
       guard.recordFailure(failure);
@@ -135,17 +127,6 @@ final class JobInstance implements JobContext {
     context.checkCancelled();
     sideFiles.discardChangedFiles();
     counters.addTo(context);
-  }
-
-  /** Two results that the job takes for copies, as of net and list prices, are one object. */
-  private void checkRepeatedLoad(Map.Entry<String, Class<?>> load, boolean isRepeated) {
-    if (isRepeated && sideFiles.isModified(load.getKey(), load.getValue())) {
-      throw guard.failTask(
-          TaskFailure.Kind.INVALID_JOB,
-          ("setUp loaded side file %s twice with one parser and modified the result, but both calls"
-                  + " return the same object; modify a copy")
-              .formatted(load.getKey()));
-    }
   }
 
   @Override
@@ -185,9 +166,6 @@ final class JobInstance implements JobContext {
       throw guard.failTask(
           TaskFailure.Kind.INVALID_JOB,
           "The job needs the side file " + name + "; pass it with --file");
-    }
-    if (!isSetUp) {
-      repeatedLoads.merge(Map.entry(name, parser.getClass()), false, (_, _) -> true);
     }
     try {
       return sideFiles.loadFile(name, parser);

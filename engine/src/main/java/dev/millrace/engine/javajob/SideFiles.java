@@ -61,15 +61,6 @@ final class SideFiles {
     return value;
   }
 
-  /** Returns whether a shared result of {@link #loadFile} has provably been modified. */
-  synchronized boolean isModified(String name, Class<?> parserClass) {
-    ParsedFile parsed = parsedFiles.get(Map.<String, Class<?>>entry(name, parserClass));
-    return parsed != null
-        && parsed.snapshot() != null
-        && !parsed.snapshot().isUnchanged(parsed.value())
-        && parsed.snapshot().isComplete();
-  }
-
   /** Returns the encoded entries of a stage's result, which only the first call reads. */
   synchronized ResultTable loadStageResult(String stageName, Supplier<ResultTable> reader) {
     return stageResults.computeIfAbsent(stageName, _ -> reader.get());

@@ -28,15 +28,17 @@ final class NamedInputs {
     for (ShellSyntax.Command simpleCommand : syntax.getSimpleCommands()) {
       List<String> arguments = simpleCommand.words();
       if (!arguments.isEmpty()
+          && syntax.isInFirstPipeline(simpleCommand.start()) // A program may write the file.
           && READER.matcher(arguments.getFirst()).matches()
           && !WRITING_COMMAND.matcher(String.join(" ", arguments)).matches()) {
         words.addAll(arguments.subList(1, arguments.size()));
       }
     }
     words.replaceAll(ShellWords::removeQuotes);
+    String unquoted = ShellWords.removeQuotes(command);
     return words.stream()
         .distinct()
-        .filter(word -> countOccurrences(word, command) <= Collections.frequency(words, word))
+        .filter(word -> countOccurrences(word, unquoted) <= Collections.frequency(words, word))
         .toList();
   }
 

@@ -94,6 +94,7 @@ final class ShellSyntax {
   private final List<Job> jobs = new ArrayList<>();
   private final List<Job> awaitedJobs = new ArrayList<>();
   private final Body body;
+  private int firstPipelineEnd = Integer.MAX_VALUE;
 
   /** The background jobs of the enclosing group, subshell or substitution since its last wait. */
   private List<Job> runningJobs = new ArrayList<>();
@@ -138,9 +139,14 @@ final class ShellSyntax {
     return substitutions;
   }
 
-  /** Returns the word after each {@code <}, with its quotes. */
+  /** Returns the word after each {@code <} of the first pipeline, with its quotes. */
   List<String> getRedirectedInputs() {
     return redirectedInputs;
+  }
+
+  /** Returns whether no program can have finished before the text at {@code offset} runs. */
+  boolean isInFirstPipeline(int offset) {
+    return offset < firstPipelineEnd;
   }
 
   List<Job> getJobs() {
@@ -298,6 +304,9 @@ final class ShellSyntax {
       scanner.skipNewlines();
       stages.add(parseStage());
     }
+    if (!matchesWords(stages, "((cd|set|export)( .*)?)?")) {
+      firstPipelineEnd = Math.min(firstPipelineEnd, scanner.getOffset());
+    }
     return isNegated ? List.of() : stages;
   }
 
@@ -354,7 +363,7 @@ final class ShellSyntax {
       String operator = scanner.readToken(REDIRECTION);
       if (operator.matches("[^<]*<<-?")) {
         scanner.readHereDocumentDelimiter(operator.endsWith("-"));
-      } else if (operator.matches("\\d*<")) {
+      } else if (operator.matches("\\d*<") && isInFirstPipeline(scanner.getOffset())) {
         redirectedInputs.add(scanner.readWord());
       } else {
         scanner.readWord();

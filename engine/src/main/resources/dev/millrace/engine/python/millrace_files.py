@@ -23,15 +23,28 @@ class OpenRecorder:
         self.__wrapped__ = io.open
         self.__name__ = self.__qualname__ = "open"
         self.__module__ = "io"
-        self._task_directory = os.path.dirname(os.path.dirname(os.path.abspath(__file__))) + "/"
+        task_directory = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
+        # A shipped file is a link, which a job may resolve.
+        link_directories = {
+            os.path.dirname(os.path.realpath(name)) for name in os.listdir() if os.path.isfile(name)
+        }
+        self._ignored_prefixes = (
+            *_IGNORED_PREFIXES,
+            *(directory + "/" for directory in (task_directory, *link_directories)),
+        )
         self._start_time = time.time()
-        self._versions_by_path = {}  # None for a file that the task writes, or that has just changed.
+        self._versions_by_path = {}
+        self._written_directories = set()  # A file there may be the job's own cache.
 
     def install_hook(self):
         builtins.open = io.open = self
 
     def list_versions(self):
-        return [version for version in self._versions_by_path.values() if version]
+        return [
+            version
+            for path, version in self._versions_by_path.items()
+            if os.path.dirname(path) not in self._written_directories
+        ]
 
     def __reduce__(self):
         return "open"
@@ -40,23 +53,23 @@ class OpenRecorder:
         stream = self.__wrapped__(file, mode, *arguments, **options)
         name = os.fspath(file) if isinstance(file, os.PathLike) else file
         if type(name) is str and name.startswith("/"):
-            if name in self._versions_by_path or len(self._versions_by_path) < _MAX_FILE_COUNT:
-                try:
-                    self._record_file(name, stream)
-                except OSError:
-                    pass  # The job meets the same error if it reads the file.
+            try:
+                self._record_file(name, stream)
+            except OSError:
+                pass  # The job meets the same error if it reads the file.
         return stream
 
     def _record_file(self, path, stream):
-        if path.startswith((*_IGNORED_PREFIXES, self._task_directory)) or any(
-            part in path for part in _IGNORED_PARTS
-        ):
+        if path.startswith(self._ignored_prefixes) or any(part in path for part in _IGNORED_PARTS):
             return
         status = os.fstat(stream.fileno())
-        if stream.writable() or status.st_ctime >= self._start_time - _CLOCK_TICK_SECONDS:
-            self._versions_by_path[path] = None
+        if stream.writable():
+            self._written_directories.add(os.path.dirname(path))
+        elif status.st_ctime >= self._start_time - _CLOCK_TICK_SECONDS:
+            self._versions_by_path.pop(path, None)  # A child process may have written it.
         elif (
             path not in self._versions_by_path
+            and len(self._versions_by_path) < _MAX_FILE_COUNT
             and stat.S_ISREG(status.st_mode)
             and status.st_size <= _MAX_FILE_BYTES
         ):

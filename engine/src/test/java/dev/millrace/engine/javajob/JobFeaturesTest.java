@@ -15,6 +15,7 @@ import dev.millrace.api.SumJob;
 import dev.millrace.api.Text;
 import dev.millrace.engine.testing.JobResult;
 import dev.millrace.engine.testing.JobTester;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -259,22 +260,20 @@ class JobFeaturesTest {
     }
 
     @Override
-    @SuppressWarnings("ReferenceEquality") // The identity is what the test is about.
     public void setUp(JobContext context) {
       long[] listPrices = loadPrices(context);
       long[] netPrices = loadPrices(context);
-      netPrices[0] -= Long.parseLong(context.getParameter("discount"));
-      context.getCounter(context.getPhase() + " same").add(listPrices == netPrices ? 1 : 0);
+      netPrices[0] -= 20;
+      context.getCounter(context.getPhase() + " discount").add(listPrices[0] - netPrices[0]);
     }
   }
 
   @Test
-  void twoLoadsOfASideFileInSetUpAreOneObjectThatMustNotChange() {
-    var tester = new JobTester(RepeatedLoad.class).addSideFile("prices", "").addLines("a b");
-    assertThat(tester.setParameter("discount", "0").runJob().counters())
-        .isEqualTo(Map.of("MAP same", 1L, "REDUCE same", 1L));
-    assertThatThrownBy(tester.setParameter("discount", "20")::runJob)
-        .hasMessageContaining("loaded side file prices twice");
+  @ExpectedFailure(bug = "side-file-second-load-is-modified", message = "discount of one result")
+  void twoLoadsOfASideFileAreIndependent() {
+    JobResult result =
+        new JobTester(RepeatedLoad.class).addSideFile("prices", "").addLines("a b").runJob();
+    assertThat(result.counters()).as("discount of one result").containsEntry("MAP discount", 20L);
   }
 
   static class AllWrites extends Concatenation {
