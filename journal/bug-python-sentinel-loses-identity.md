@@ -5,14 +5,14 @@ Raised by a model testing the kinds of job, and reproduced on release 0.3.0. `ma
 
 **Cause.** `pickle` makes a new object, and an object without `__eq__` equals no copy of itself.
 
-**Fix.** After an import, the runner lists such objects among the names, classes and small containers of the job's own modules. If one has no attributes but
-text, a value that holds it is pickled with its path and its state. The reader returns the object at that path if it has the same state, and a copy otherwise, so a global that `map`
+**Fix.** After an import, the runner lists such objects among the names, classes and small containers of the job's own modules. If one has no attributes,
+a value that holds it is pickled with its path and its state. The reader returns the object at that path if it has the same state, and a copy otherwise, so a global that `map`
 modifies still arrives as it was emitted.
 
 **Later finds**, by a model checking the fix. It first covered numbers too, and a `reduce` that adds to its first value doubled `ONE = Count(1)` with each
 value, 512 for 10 (python-constant-is-modified-by-reduce). Reading the job's source for assignments then confused attributes of the same name
 (python-unrelated-assignment-copies-constant), and failing for a changed constant failed a `cached_property` (python-cached-property-of-constant-fails).
-Both were undone, and none was released. Abstract base classes, namespaces and larger tables were added (python-constant-still-loses-identity).
+Covering text alone doubled a text in the same way (python-label-constant-is-modified). All were undone, and none was released. Abstract base classes, namespaces and larger tables were added (python-constant-still-loses-identity).
 
 **Rejected.** A reducer in `copyreg` would also change the job's own `copy.deepcopy`. Refusing every `object()` would fail instances that hold one privately.
 
@@ -20,5 +20,5 @@ Both were undone, and none was released. Abstract base classes, namespaces and l
 
 **Cost.** A value whose pickle names the class of such a constant is pickled twice.
 
-**Open.** A constant with any other attribute is copied, as the manual says, because it cannot be told from an accumulator, whose jobs rely on the copy.
+**Open.** A constant with an attribute is copied, as the manual says, because it cannot be told from an accumulator, whose jobs rely on the copy.
 `constantWithANumberKeepsItsIdentity` is expected to fail.

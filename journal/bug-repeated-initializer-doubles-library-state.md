@@ -12,11 +12,15 @@ initializers is gone.
 **Rejected.** The first fix looked for the bytecode of a lazy singleton. A model checking it found four common forms that it missed, such as `containsKey`
 and `put` (lazy-cache-still-doubles-library-state).
 
-**Test.** `LibrariesTest.repeatedInitializationDoesNotAddToALibrary`.
+A library that has loaded code for a file lock, a server socket or JNI is kept, as in release 0.3.0. Its new copy could not open an H2 file that the old one
+still held (reloaded-library-keeps-file-lock, found by a model checking the fix and never released).
+
+**Test.** `LibrariesTest.repeatedInitializationDoesNotAddToALibrary` and `libraryThatHoldsAFileLockIsKept`.
 
 **Cost.** Such a job, which already loaded its own classes for each task, now also loads and compiles its libraries again, which [was measured](state-between-tasks.md) at 0.1 to 0.3 s for each task with Gson or Jackson, and
 at 1.8 s with H2 on a loaded machine. What `setUp` or `map` stores in a
 library unconditionally still reaches later tasks, as the manual says.
 
 **Open.** `if (callCount++ == 0) open()` looks like a job that only counts in a static field, for which the manual promises that libraries are kept.
+A library that is kept for a lock, a port or JNI is filled again too.
 `LibrariesTest.initializationUnderACounterDoesNotAddToALibrary` is expected to fail.

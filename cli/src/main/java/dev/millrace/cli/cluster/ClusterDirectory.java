@@ -8,6 +8,7 @@ import dev.millrace.coordinator.http.api.Json;
 import dev.millrace.protocol.config.UserPaths;
 import dev.millrace.protocol.security.PrivateFiles;
 import java.io.Closeable;
+import dev.millrace.storage.file.LocalTrees;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -144,7 +145,7 @@ record ClusterDirectory(Path path) {
   /** Deletes the cluster's files, and the directory too unless it holds others. */
   void deleteFiles() throws IOException {
     for (Path entry : listOwnedEntries()) {
-      FileUtils.deleteQuietly(entry.toFile());
+      LocalTrees.deleteTreeQuietly(entry);
     }
     if (FileUtils.isEmptyDirectory(path.toFile())) {
       Files.delete(path);

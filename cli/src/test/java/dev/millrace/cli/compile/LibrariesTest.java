@@ -169,6 +169,25 @@ class LibrariesTest {
   }
 
   @Test
+  void libraryThatHoldsAFileLockIsKept() throws Exception {
+    Path library =
+        compileLibrary(
+            """
+            package org.other;
+            public class Library {
+              static java.nio.channels.FileLock lock;
+              public static Object openFile() throws Exception {
+                return lock != null ? lock : (lock = new java.io.FileOutputStream("%s").getChannel().tryLock());
+              }
+            }
+            """
+                .formatted(directory.resolve("lock")));
+    String job =
+        JOB.formatted("static Object file;", "(file = org.other.Library.openFile()) == null ? 0 : 1");
+    assertThat(runTasks(job, library)).containsExactly(1L, 1L, 1L);
+  }
+
+  @Test
   void lazyInitializerSeesWhatItsTaskStoredInALibrary() throws Exception {
     Path library =
         compileLibrary("package org.other; public class Library { public static long value; }");

@@ -387,23 +387,22 @@ class PythonSemanticsTest extends LocalRunFixture {
         writeFile(
             "job.py",
             """
-            class Tag:
-                def __init__(self, name): self.name = name
+            class Tag: pass
             class Slotted:
                 __slots__ = "name",
             class Kinds:
                 SALE = object()
             REFUND, OTHER = object(), object()
-            TAGS, RIGHT, SLOTTED = {"left": Tag("left")}, Tag("right"), Slotted()
+            TAGS, RIGHT, SLOTTED = {"left": Tag()}, Tag(), Slotted()
             import abc, types
             class Rate(Tag, abc.ABC): pass
-            SPACE = types.SimpleNamespace(rates=[Rate(str(index)) for index in range(249)])
+            SPACE = types.SimpleNamespace(rates=[Rate() for _ in range(249)])
             def get_shipped():
                 import shipped
                 return shipped.MISSING
             def map(line):
-                for value in %1$s, OTHER, Tag("right"), object():
-                    yield line, (value, {value, OTHER, Tag("other")})
+                for value in %1$s, OTHER, Tag(), object():
+                    yield line, (value, {value, OTHER, Tag()})
             def combine(key, values): return list(values)
             def reduce(key, values): return sum((value is %1$s) + (%1$s in items) for value, items in values)
             """
@@ -430,6 +429,24 @@ class PythonSemanticsTest extends LocalRunFixture {
             """
                 .formatted(member));
     assertThat(computeParts(job)).containsExactly("x\t10\n");
+  }
+
+  @Test
+  void constantWithTextIsCopied() throws IOException {
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            class Event:
+                def __init__(self, path): self.path = path
+            CLICK = Event("c")
+            def map(line): return [(line, CLICK)] * 4
+            def reduce(key, values):
+                first, *others = values
+                for other in others: first.path += other.path
+                return first.path
+            """);
+    assertThat(computeParts(job)).containsExactly("x\tcccc\n");
   }
 
   @Test

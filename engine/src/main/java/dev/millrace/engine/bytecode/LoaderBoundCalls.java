@@ -33,6 +33,18 @@ public final class LoaderBoundCalls {
         || InstructionRewriter.refersTo(model, LoaderBoundCalls::loadsNativeLibrary);
   }
 
+  /** Returns whether a class may take a file lock or a port, which a second copy could not get. */
+  public static boolean mayHoldExclusiveResource(ClassModel model) {
+    return usesJni(model)
+        || InstructionRewriter.refersTo(
+            model,
+            member ->
+                (member.name().equalsString("tryLock") || member.name().equalsString("lock"))
+                    ? member.type().stringValue().endsWith("/FileLock;")
+                    : member.owner().name().equalsString("java/net/ServerSocket")
+                        && member.name().equalsString("<init>"));
+  }
+
   /** Returns the rewritten class file, or {@code classFile} itself if it needs no change. */
   public static byte[] rewriteClass(byte[] classFile) {
     ClassModel model = ClassFile.of().parse(classFile);

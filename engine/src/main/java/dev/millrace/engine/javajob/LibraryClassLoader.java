@@ -1,6 +1,8 @@
 package dev.millrace.engine.javajob;
 
+import dev.millrace.engine.bytecode.LoaderBoundCalls;
 import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
 
 /** Defines a job's libraries, which its tasks in one process share. */
 final class LibraryClassLoader extends ClassPathLoader {
@@ -10,10 +12,16 @@ final class LibraryClassLoader extends ClassPathLoader {
 
   private volatile TaskClassLoader taskLoader;
   private volatile boolean isBoundToOwnClass;
+  private volatile boolean mayHoldExclusiveResource;
 
   LibraryClassLoader(JobClassPath classPath) {
     super(classPath);
     taskLoader = new TaskClassLoader(this);
+  }
+
+  /** Returns whether a new copy of the libraries may conflict with this one. */
+  boolean mayHoldExclusiveResource() {
+    return mayHoldExclusiveResource;
   }
 
   TaskClassLoader getTaskLoader() {
@@ -43,7 +51,11 @@ final class LibraryClassLoader extends ClassPathLoader {
     if (!classPath.isReloaded(name)) {
       JobClassPath.Definition definition = classPath.readDefinition(name);
       Class<?> type = defineJobClass(name, definition);
-      if (classPath.ownClasses.occursInMembers(ClassFile.of().parse(definition.classFile()))) {
+      ClassModel model = ClassFile.of().parse(definition.classFile());
+      if (LoaderBoundCalls.mayHoldExclusiveResource(model)) {
+        mayHoldExclusiveResource = true;
+      }
+      if (classPath.ownClasses.occursInMembers(model)) {
         isBoundToOwnClass = true;
       }
       return type;

@@ -162,7 +162,7 @@ final class ReloadingProgram implements JobProgram {
     List<String> libraryUsers = state.listLazyLibraryUsers();
     if (change.isPresent()) {
       reportFirstChange(change.get());
-      if (state.hasInitializedLibrary()) {
+      if (!libraries.mayHoldExclusiveResource() && state.hasInitializedLibrary()) {
         discardAllClasses();
       } else {
         discardOwnClasses();

@@ -80,23 +80,18 @@ class Sentinels:
 
     def _reduce_instance(self, item):
         reduced = item.__reduce_ex__(PICKLE_PROTOCOL)
-        if id(item) not in self.entries_by_id or not _is_label(item, reduced[2]):
+        if id(item) not in self.entries_by_id or not _has_no_data(item, reduced[2]):
             return reduced
         path = self.entries_by_id[id(item)][1]
         return _load_sentinel, (path, pickle.dumps(item, PICKLE_PROTOCOL))
 
 
-def _is_label(item, state):
+def _has_no_data(item, state):
     """Excludes what reduce may add to, such as ZERO = Totals(), which must arrive as a copy."""
-    parts = state if type(state) is tuple else (state,)  # An instance with slots has two dicts.
-    return all(
-        part is None or (type(part) is dict and all(type(value) is str for value in part.values()))
-        for part in parts
-    ) and all(
-        name.startswith("__") or type(value) is str or hasattr(value, "__get__")
+    return state is None and all(
+        name.startswith("__") or name == "_abc_impl" or type(value) is type(item) or hasattr(value, "__get__")
         for owner in type(item).__mro__
         for name, value in vars(owner).items()
-        if name != "_abc_impl" and type(value) is not type(item)
     )
 
 
