@@ -9,29 +9,24 @@ versions.
 
 - the feature release of Java or Python. Patch releases are not compared, so that workers can be patched one at a time;
 - the checksum of each installed program that a streaming command names, taken before and after the command;
-- the checksum of each installed module that a Python job imports;
-- the checksum of each data file that a command only reads, after `<` or with `cat`, `join`, `awk` and the like, or that a Python job opens without writing it.
+- the checksum of each installed module that a Python job imports.
 
-Binaries, interpreters, sourced files, data files and `site-packages` are compared only within a host, because hosts may have different builds. The operating
+Binaries, interpreters, sourced files and `site-packages` are compared only within a host, because hosts may have different builds. The operating
 system's files are not compared, so that a security patch fails no job.
 
 **Rejected.** Hashing the command's first word would miss this case, in which the program is a later word. Hashing every file that a command names
-would fail one that appends to a log.
+would fail one that appends to a log. Comparing data files was built and undone: those that a command reads with `<`, `cat`, `join` or `awk`, and those
+that a Python job passes to `open`. A model checking it found that it failed a command's own temporary file and a Python job's own cache
+(own-temporary-file-fails-command), kept a job that resolves a shipped file from reattaching (python-resolved-side-file-runs-again), and still missed a change
+just after a task's start (python-rate-change-after-task-start-commits).
 
 **Test.** `CommitTest.resultsOfTwoRuntimeVersionsNeverCommit`, `StreamingJobTest.programThatChangesBetweenTasksDoesNotCommit` and
-`installedScriptThatChangesFailsTheJob`, `dataFileThatACommandNamesAndThatChangesFailsTheJob`,
-`PythonSemanticsTest.installedModuleThatChangesFailsTheJob` and `dataFileThatAnotherProcessChangesFailsTheJob`.
+`installedScriptThatChangesFailsTheJob`, `PythonSemanticsTest.installedModuleThatChangesFailsTheJob`.
 
 **Cost.** A path and 9 bytes in each winner's log record for each program or module, of which a Python task reports at most 100. Workers with
-different releases, or different content in a script, now fail a job. So does a data file that changes, even in rows that the job ignores.
-A Python task reads each such file once more.
+different releases, or different content in a script, now fail a job.
 
-A model checking the data files found that a command's own temporary file, and a cache that Python saves by a rename, failed the job
-(own-temporary-file-fails-command), and that a resolved shipped file prevented reattaching (python-resolved-side-file-runs-again). Only a command's first pipeline
-is compared now, and neither shipped files nor directories in which a Python task writes.
-
-**Open.** A file that changes between a Python task's start and its `open` may be a child's output, and is not compared
-(python-rate-change-after-task-start-commits). A streaming program, or a native library in Python, can open any file of its machine, and a command can write a file that it reads. Only tracing its system calls would show which, and even then not whether a file that changes
+**Open.** A program can open any file of its machine. Only tracing its system calls would show which, and even then not whether a file that changes
 is an input or a log. `StreamingJobTest.fileThatAProgramReadsAndThatChangesDoesNotCommit` is expected to fail.
 
 **Later finds**, by models checking the fix. installed-script-after-cd-mixes-results: `cd /opt/app && ./normalize` and `timeout 60 normalize` were not compared, because

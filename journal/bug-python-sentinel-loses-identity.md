@@ -21,4 +21,4 @@ Covering text alone doubled a text in the same way (python-label-constant-is-mod
 **Cost.** A value whose pickle names the class of such a constant is pickled twice.
 
 **Open.** A constant with an attribute is copied, as the manual says, because it cannot be told from an accumulator, whose jobs rely on the copy.
-`constantWithANumberKeepsItsIdentity` is expected to fail.
+`constantWithAnAttributeKeepsItsIdentity` is expected to fail.

@@ -12,7 +12,7 @@ initializers is gone.
 **Rejected.** The first fix looked for the bytecode of a lazy singleton. A model checking it found four common forms that it missed, such as `containsKey`
 and `put` (lazy-cache-still-doubles-library-state).
 
-A library that has loaded code for a file lock, a server socket or JNI is kept, as in release 0.3.0. Its new copy could not open an H2 file that the old one
+A library that has locked a file or uses JNI is kept, as in release 0.3.0. Its new copy could not open an H2 file that the old one
 still held (reloaded-library-keeps-file-lock, found by a model checking the fix and never released).
 
 **Test.** `LibrariesTest.repeatedInitializationDoesNotAddToALibrary` and `libraryThatHoldsAFileLockIsKept`.
@@ -22,5 +22,5 @@ at 1.8 s with H2 on a loaded machine. What `setUp` or `map` stores in a
 library unconditionally still reaches later tasks, as the manual says.
 
 **Open.** `if (callCount++ == 0) open()` looks like a job that only counts in a static field, for which the manual promises that libraries are kept.
-A library that is kept for a lock, a port or JNI is filled again too.
+A library that is kept for a lock or JNI is filled again too.
 `LibrariesTest.initializationUnderACounterDoesNotAddToALibrary` is expected to fail.

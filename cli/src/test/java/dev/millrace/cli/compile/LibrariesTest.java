@@ -183,7 +183,8 @@ class LibrariesTest {
             """
                 .formatted(directory.resolve("lock")));
     String job =
-        JOB.formatted("static Object file;", "(file = org.other.Library.openFile()) == null ? 0 : 1");
+        JOB.formatted(
+            "static Object file;", "(file = org.other.Library.openFile()) == null ? 0 : 1");
     assertThat(runTasks(job, library)).containsExactly(1L, 1L, 1L);
   }
 

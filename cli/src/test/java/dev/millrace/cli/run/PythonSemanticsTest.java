@@ -412,8 +412,12 @@ class PythonSemanticsTest extends LocalRunFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"clicks = 1", "def __init__(self): self.clicks = 1"})
-  void constantThatReduceAddsToIsCopied(String member) throws IOException {
+  @CsvSource({
+    "clicks = 1, total.clicks",
+    "def __init__(self): self.clicks = 1, total.clicks",
+    "def __init__(self): self.clicks = 1, vars(total)[\"clicks\"]"
+  })
+  void constantThatReduceAddsToIsCopied(String member, String target) throws IOException {
     Path job =
         writeFile(
             "job.py",
@@ -424,10 +428,10 @@ class PythonSemanticsTest extends LocalRunFixture {
             def map(line): return [(line, ONE)] * 10
             def reduce(key, values):
                 total, *others = values
-                for other in others: total.clicks += other.clicks
+                for other in others: %s += other.clicks
                 return total.clicks
             """
-                .formatted(member));
+                .formatted(member, target));
     assertThat(computeParts(job)).containsExactly("x\t10\n");
   }
 
@@ -449,47 +453,22 @@ class PythonSemanticsTest extends LocalRunFixture {
     assertThat(computeParts(job)).containsExactly("x\tcccc\n");
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(strings = {"5", "'gold'", "__import__('decimal').Decimal(5)"})
   @ExpectedFailure(bug = "python-sentinel-loses-identity", message = "matches of the constant")
-  void constantWithANumberKeepsItsIdentity() throws IOException {
+  void constantWithAnAttributeKeepsItsIdentity(String attribute) throws IOException {
     Path job =
         writeFile(
             "job.py",
             """
             class Tier:
                 def __init__(self, cents): self.cents = cents
-            GOLD = Tier(5)
+            GOLD = Tier(%s)
             def map(line): yield line, GOLD
             def reduce(key, tiers): return sum(tier is GOLD for tier in tiers)
-            """);
+            """
+                .formatted(attribute));
     assertThat(computeParts(job)).as("matches of the constant").containsExactly("x\t1\n");
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "'os.system(f\"echo {line} >{PATH}; sleep 0.05\")', 1",
-    "PATH.write_text(line), 0",
-    "'PATH.with_name(\"new\").write_text(line); PATH.with_name(\"new\").replace(PATH)', 0", "pass, 0"
-  })
-  void dataFileThatAnotherProcessChangesFailsTheJob(String update, int expectedExitCode)
-      throws IOException {
-    writeInput("a", "4\n5\n6\n");
-    Path job =
-        writeFile(
-            "job.py",
-            """
-            import os, pathlib, pickle
-            PATH = pathlib.Path("%s")
-            class Reader:
-                open_file = pickle.loads(pickle.dumps(open))
-            def map(line):
-                yield line, Reader().open_file(PATH, encoding="ascii").read().strip()
-                %s
-            """
-                .formatted(writeFile("rate", "3"), update));
-    Outcome outcome = runJob(job, "--reducers=0", "--split-size=2");
-    assertThat(outcome.exitCode()).as(outcome.stderr()).isEqualTo(expectedExitCode);
-    assertThat(outcome.stderr().contains("rate changed while")).isEqualTo(expectedExitCode != 0);
   }
 
   @Test

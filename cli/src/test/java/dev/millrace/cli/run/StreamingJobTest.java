@@ -223,19 +223,6 @@ class StreamingJobTest extends LocalRunFixture {
     assertThat(outcome.exitCode()).as("exit code for results of two tables").isNotZero();
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {"paste - %s", "awk 1 '%s' -", "set -e; cat | paste - /dev/fd/3 3<%s"})
-  void dataFileThatACommandNamesAndThatChangesFailsTheJob(String reader) throws IOException {
-    writeInput("a", "c1\nc1\n");
-    Path rate = writeFile("rate", "3\n");
-    Path update = writeFile("update", "echo 7 >" + rate);
-    String mapper = reader.formatted(rate);
-    assertThat(computeParts("--mapper", mapper, "--split-size=3")).hasSize(1);
-    assertThat(captureError(1, "--mapper", mapper + "; sh " + update, "--split-size=3"))
-        .contains(rate + " changed while the job ran");
-  }
-
   @Test
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void failedCommandMayLeaveANamedPipe() throws IOException {

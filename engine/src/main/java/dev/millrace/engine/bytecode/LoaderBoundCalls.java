@@ -33,23 +33,12 @@ public final class LoaderBoundCalls {
         || InstructionRewriter.refersTo(model, LoaderBoundCalls::loadsNativeLibrary);
   }
 
-  /** Returns whether a class may take a file lock or a port, which a second copy could not get. */
-  public static boolean mayHoldExclusiveResource(ClassModel model) {
-    return usesJni(model)
-        || InstructionRewriter.refersTo(
-            model,
-            member ->
-                (member.name().equalsString("tryLock") || member.name().equalsString("lock"))
-                    ? member.type().stringValue().endsWith("/FileLock;")
-                    : member.owner().name().equalsString("java/net/ServerSocket")
-                        && member.name().equalsString("<init>"));
-  }
-
   /** Returns the rewritten class file, or {@code classFile} itself if it needs no change. */
   public static byte[] rewriteClass(byte[] classFile) {
     ClassModel model = ClassFile.of().parse(classFile);
     return InstructionRewriter.refersTo(
-            model, member -> loadsNativeLibrary(member) || looksUpDriver(member))
+            model,
+            member -> loadsNativeLibrary(member) || looksUpDriver(member) || locksFile(member))
         ? InstructionRewriter.applyTransform(
             model,
             InstructionRewriter.createTransform(_ -> true, LoaderBoundCalls::rewriteInstruction))
@@ -71,6 +60,11 @@ public final class LoaderBoundCalls {
       }
       case InvokeInstruction call when looksUpDriver(call.method()) ->
           code.invokestatic(SERVICES, "loadJdbcDrivers", MethodTypeDesc.of(CD_void)).with(call);
+      case InvokeInstruction call when locksFile(call.method()) ->
+          code.invokestatic(CD_MethodHandles, "lookup", MethodTypeDesc.of(CD_MethodHandles_Lookup))
+              .invokestatic(
+                  SERVICES, "recordFileLock", MethodTypeDesc.of(CD_void, CD_MethodHandles_Lookup))
+              .with(call);
       default -> code.with(element);
     }
   }
@@ -78,6 +72,11 @@ public final class LoaderBoundCalls {
   private static boolean loadsNativeLibrary(MemberRefEntry member) {
     return (member.name().equalsString("load") || member.name().equalsString("loadLibrary"))
         && NATIVE_LOADER_CLASSES.contains(member.owner().asInternalName());
+  }
+
+  private static boolean locksFile(MemberRefEntry member) {
+    return (member.name().equalsString("tryLock") || member.name().equalsString("lock"))
+        && member.type().stringValue().endsWith(")Ljava/nio/channels/FileLock;");
   }
 
   private static boolean looksUpDriver(MemberRefEntry member) {

@@ -2,6 +2,7 @@ package dev.millrace.engine.bytecode;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -72,6 +73,15 @@ public final class LoaderBoundServices {
         Files.delete(copy);
       }
     }
+  }
+
+  /** Precedes a call that locks a file. */
+  public static void recordFileLock(MethodHandles.Lookup caller) {
+    getLoadedNames(caller.lookupClass().getClassLoader()).add(FileLock.class.getName());
+  }
+
+  public static boolean hasLockedFile(ClassLoader loader) {
+    return getLoadedNames(loader).contains(FileLock.class.getName());
   }
 
   private static void callSystem(MethodHandles.Lookup caller, String methodName, String argument)

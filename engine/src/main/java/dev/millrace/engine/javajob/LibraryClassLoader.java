@@ -1,6 +1,7 @@
 package dev.millrace.engine.javajob;
 
 import dev.millrace.engine.bytecode.LoaderBoundCalls;
+import dev.millrace.engine.bytecode.LoaderBoundServices;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 
@@ -12,7 +13,7 @@ final class LibraryClassLoader extends ClassPathLoader {
 
   private volatile TaskClassLoader taskLoader;
   private volatile boolean isBoundToOwnClass;
-  private volatile boolean mayHoldExclusiveResource;
+  private volatile boolean usesJni;
 
   LibraryClassLoader(JobClassPath classPath) {
     super(classPath);
@@ -21,7 +22,7 @@ final class LibraryClassLoader extends ClassPathLoader {
 
   /** Returns whether a new copy of the libraries may conflict with this one. */
   boolean mayHoldExclusiveResource() {
-    return mayHoldExclusiveResource;
+    return usesJni || LoaderBoundServices.hasLockedFile(this);
   }
 
   TaskClassLoader getTaskLoader() {
@@ -52,8 +53,8 @@ final class LibraryClassLoader extends ClassPathLoader {
       JobClassPath.Definition definition = classPath.readDefinition(name);
       Class<?> type = defineJobClass(name, definition);
       ClassModel model = ClassFile.of().parse(definition.classFile());
-      if (LoaderBoundCalls.mayHoldExclusiveResource(model)) {
-        mayHoldExclusiveResource = true;
+      if (LoaderBoundCalls.usesJni(model)) {
+        usesJni = true;
       }
       if (classPath.ownClasses.occursInMembers(model)) {
         isBoundToOwnClass = true;

@@ -10,11 +10,9 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,10 +20,10 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 
 /**
- * The checksums of the programs and data files that a job's commands name, but the job does not
- * ship. A script must be the same on all hosts. A binary or an interpreter may be built for its
- * host, and a sourced file may configure it, so those must only stay the same there. The operating
- * system's own may be patched.
+ * The checksums of the programs that a job's commands name, but the job does not ship. A script
+ * must be the same on all hosts. A binary or an interpreter may be built for its host, and a
+ * sourced file may configure it, so those must only stay the same there. The operating system's own
+ * may be patched.
  */
 public final class InstalledPrograms {
   private static final Pattern SYSTEM_FILE =
@@ -37,16 +35,10 @@ public final class InstalledPrograms {
   private static final Pattern SCRIPT_NAME =
       Pattern.compile(".*\\.(sh|bash|awk|sed|jq|py|pl|rb|js|php|lua|R|jar)");
   private static final Pattern VARIABLE = Pattern.compile("^~(?=/)|\\$(\\w+)|\\$\\{(\\w+)\\}");
-  private static final long MAX_DATA_BYTES = 1L << 30;
-
-  /** Bounds a task's record for a job whose tasks each open other files. */
-  private static final int MAX_DATA_FILE_COUNT = 16;
-
   private static final String ELF_MAGIC = "\u007fELF";
   private static final String FILE_STATE = "unix:dev,ino,size,ctime";
 
   private final Map<String, String> versionsByName = new TreeMap<>();
-  private final Set<String> dataFileNames = new HashSet<>();
   private final Map<Path, Map<String, Object>> statesByFile = new HashMap<>();
 
   /** Returns each program's name, a space and its checksum. */
@@ -60,12 +52,9 @@ public final class InstalledPrograms {
    * @throws TaskFailure if one has changed since an earlier call
    */
   void checkPrograms(String command, Map<String, String> environment, Path workingDirectory) {
-    ShellSyntax syntax = ShellSyntax.parseCommand(command).orElse(null);
-    if (syntax == null) {
-      return;
-    }
     Path directory = workingDirectory;
-    for (ShellSyntax.Command simpleCommand : syntax.getSimpleCommands()) {
+    for (ShellSyntax.Command simpleCommand :
+        ShellSyntax.parseCommand(command).map(ShellSyntax::getSimpleCommands).orElse(List.of())) {
       String previousWord = "";
       boolean isWrapped = false;
       for (String quotedWord : simpleCommand.words()) {
@@ -78,25 +67,13 @@ public final class InstalledPrograms {
             file = findExecutable(word, environment, workingDirectory).orElse(file);
           }
           if (isInstalled(file, workingDirectory)) {
-            checkFile(file, previousWord, false);
+            checkFile(file, previousWord);
           }
         } catch (IOException | InvalidPathException _) {
           // The word names no readable file, which the command reports if it needs one.
         }
         isWrapped |= previousWord.isEmpty() && WRAPPER.matcher(word).matches();
         previousWord = word.startsWith("-") ? previousWord : word;
-      }
-    }
-    for (String word : NamedInputs.listInputWords(command, syntax)) {
-      try {
-        Path file = workingDirectory.resolve(expandVariables(word, environment));
-        if (isInstalled(file, workingDirectory)
-            && !NamedInputs.isConfiguration(file.toString())
-            && Files.size(file) <= MAX_DATA_BYTES) {
-          checkFile(file, "", true);
-        }
-      } catch (IOException | InvalidPathException _) {
-        // The word is an option or a program's text.
       }
     }
   }
@@ -127,11 +104,8 @@ public final class InstalledPrograms {
         && !SYSTEM_FILE.matcher(file.toRealPath().toString()).matches();
   }
 
-  /**
-   * Unless {@code isData}, ignores a file that neither its content, its name nor {@code
-   * previousWord} shows as code.
-   */
-  private void checkFile(Path file, String previousWord, boolean isData) throws IOException {
+  /** Ignores a file that neither its content, its name nor {@code previousWord} shows as code. */
+  private void checkFile(Path file, String previousWord) throws IOException {
     Map<String, Object> state = Files.readAttributes(file, FILE_STATE);
     if (state.equals(statesByFile.get(file))) {
       return;
@@ -139,8 +113,7 @@ public final class InstalledPrograms {
     try (var input = new CheckedInputStream(Files.newInputStream(file), new CRC32C())) {
       String magic = new String(input.readNBytes(ELF_MAGIC.length()), ISO_8859_1);
       boolean isHostSpecific =
-          isData
-              || magic.equals(ELF_MAGIC)
+          magic.equals(ELF_MAGIC)
               || INTERPRETER.matcher(file.toString()).matches()
               || previousWord.matches("\\.|source");
       if (isHostSpecific
@@ -149,36 +122,19 @@ public final class InstalledPrograms {
           || INTERPRETER.matcher(previousWord).matches()
           || SCRIPT_NAME.matcher(file.toString()).matches()) {
         input.transferTo(OutputStream.nullOutputStream());
-        String version =
-            formatVersion(file.toString(), isHostSpecific, input.getChecksum().getValue());
-        if (isData) {
-          addDataVersion(version);
-        } else {
-          addVersion(version);
-        }
+        addChecksum(file.toString(), isHostSpecific, input.getChecksum().getValue());
         statesByFile.put(file, state);
       }
     }
   }
 
-  private static String formatVersion(String program, boolean isHostSpecific, long checksum)
+  private void addChecksum(String program, boolean isHostSpecific, long checksum)
       throws IOException {
     String name =
         isHostSpecific
             ? Files.readString(Path.of("/proc/sys/kernel/hostname")).strip() + ":" + program
             : program;
-    return name + " " + "%08x".formatted(checksum);
-  }
-
-  /** Like {@link #addVersion}, for a data file. Only the first few files are recorded. */
-  public void addDataVersion(String version) {
-    String name = version.substring(0, version.lastIndexOf(' '));
-    if (dataFileNames.size() < MAX_DATA_FILE_COUNT) {
-      dataFileNames.add(name);
-    }
-    if (dataFileNames.contains(name)) {
-      addVersion(version);
-    }
+    addVersion(name + " " + "%08x".formatted(checksum));
   }
 
   /**
@@ -192,7 +148,7 @@ public final class InstalledPrograms {
     if (previousVersion != null && !previousVersion.equals(version)) {
       throw new TaskFailure(
           TaskFailure.Kind.INVALID_JOB,
-          "The file %s changed while the job ran, so the output would mix the results of two versions; run the job again, or ship the file with --file or --archive"
+          "The program %s changed while the job ran, so the output would mix the results of two versions; run the job again, or ship the program with --file or --archive"
               .formatted(name));
     }
   }

@@ -90,11 +90,9 @@ final class ShellSyntax {
   private final List<Command> drainedStages = new ArrayList<>();
   private final List<Integer> testOffsets = new ArrayList<>();
   private final List<Substitution> substitutions = new ArrayList<>();
-  private final List<String> redirectedInputs = new ArrayList<>();
   private final List<Job> jobs = new ArrayList<>();
   private final List<Job> awaitedJobs = new ArrayList<>();
   private final Body body;
-  private int firstPipelineEnd = Integer.MAX_VALUE;
 
   /** The background jobs of the enclosing group, subshell or substitution since its last wait. */
   private List<Job> runningJobs = new ArrayList<>();
@@ -137,16 +135,6 @@ final class ShellSyntax {
   /** Lists inner ones first. */
   List<Substitution> getSubstitutions() {
     return substitutions;
-  }
-
-  /** Returns the word after each {@code <} of the first pipeline, with its quotes. */
-  List<String> getRedirectedInputs() {
-    return redirectedInputs;
-  }
-
-  /** Returns whether no program can have finished before the text at {@code offset} runs. */
-  boolean isInFirstPipeline(int offset) {
-    return offset < firstPipelineEnd;
   }
 
   List<Job> getJobs() {
@@ -304,9 +292,6 @@ final class ShellSyntax {
       scanner.skipNewlines();
       stages.add(parseStage());
     }
-    if (!matchesWords(stages, "((cd|set|export)( .*)?)?")) {
-      firstPipelineEnd = Math.min(firstPipelineEnd, scanner.getOffset());
-    }
     return isNegated ? List.of() : stages;
   }
 
@@ -363,8 +348,6 @@ final class ShellSyntax {
       String operator = scanner.readToken(REDIRECTION);
       if (operator.matches("[^<]*<<-?")) {
         scanner.readHereDocumentDelimiter(operator.endsWith("-"));
-      } else if (operator.matches("\\d*<") && isInFirstPipeline(scanner.getOffset())) {
-        redirectedInputs.add(scanner.readWord());
       } else {
         scanner.readWord();
       }

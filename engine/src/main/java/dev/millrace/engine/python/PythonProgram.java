@@ -40,9 +40,6 @@ public final class PythonProgram implements JobProgram {
   /** The runner creates this file once it has imported its own modules. */
   private static final String START_MARKER = "started";
 
-  /** Marks the versions of millrace_files.py. */
-  private static final String DATA_VERSION_PREFIX = "data ";
-
   private static final String RUNNER_SCRIPT = "millrace_runner.py";
   private static final List<String> RUNTIME_SCRIPTS =
       List.of(
@@ -50,7 +47,6 @@ public final class PythonProgram implements JobProgram {
           "millrace_codec.py",
           "millrace_context.py",
           "millrace_csv.py",
-          "millrace_files.py",
           "millrace_frames.py",
           "millrace_graph.py",
           "millrace_hash.py",
@@ -228,15 +224,7 @@ public final class PythonProgram implements JobProgram {
                 : e;
           }
         });
-    for (String version : output.getRuntimeVersions()) {
-      if (version.startsWith(DATA_VERSION_PREFIX)) {
-        files
-            .getInstalledPrograms()
-            .addDataVersion(version.substring(DATA_VERSION_PREFIX.length()));
-      } else {
-        files.getInstalledPrograms().addVersion(version);
-      }
-    }
+    output.getRuntimeVersions().forEach(files.getInstalledPrograms()::addVersion);
   }
 
   private static Path getRuntimeDirectory(TaskContext context) {

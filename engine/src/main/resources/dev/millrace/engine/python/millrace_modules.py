@@ -1,7 +1,6 @@
 """Identifies the installed modules that a task imports, so that no job mixes two versions."""
 
 import binascii
-import io
 import os
 import sys
 
@@ -25,7 +24,7 @@ class InstalledModules:
             is_versioned = "." in name and _get_attribute(name.partition(".")[0], "__version__")
             if len(self.versions) < _MAX_VERSION_COUNT and not is_versioned and _is_installed(path):
                 try:
-                    with io.FileIO(path) as file:  # The hook of open would take it for data.
+                    with open(path, "rb") as file:
                         content = file.read()
                 except OSError:  # As for a module in a zip file.
                     continue

@@ -29,7 +29,6 @@ import types
 from millrace_codec import UnsupportedKeyError, convert_key, decode_key, encode_key, format_row
 from millrace_context import Context, Parameters, Values
 from millrace_csv import FileLayout
-from millrace_files import OpenRecorder
 from millrace_frames import PendingFrames, ScratchFileError
 from millrace_loader import check_declarations, load_module
 from millrace_modules import InstalledModules
@@ -468,13 +467,10 @@ def main(job_file, phase, max_bad_records, has_combine, input_columns, output_co
     with source, sink:
         task = Task(source, sink)
         task.remaining_bad_records = int(max_bad_records)
-        recorder = OpenRecorder()
-        recorder.install_hook()
         try:
             task.run_phase(job_file, phase, has_combine == "true", input_columns, output_columns)
             task.installed_modules.record_versions()
             versions = ["Python %d.%d" % sys.version_info[:2], *task.installed_modules.versions]
-            versions += recorder.list_versions()
             task.write_frame(b"D", ["\0".join(versions).encode(errors="replace")])
         except TaskFailure as failure:
             cause = failure.__cause__
