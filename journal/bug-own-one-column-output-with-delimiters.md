@@ -10,5 +10,6 @@ Found by a model testing the fixes of formats.
 - **Failed attempt.** Taking any quoted word for the header mapped the real header below the title `"Report"` as a record. A model testing this fix found that, as the case quoted-title-makes-header-a-record.
   The rule now holds only for bytes that Millrace writes: a name in lower case, LF line ends, and no bare tab or, in CSV, comma. `AmbiguousLinesTest.quotedTitleThatMillraceNeverWritesIsSkipped` shows it.
   Above values without delimiters a word in any case counts, or `"Country"` above an empty text would need an option; the same model found that, as the case own-capitalized-column-is-refused.
+  Below any other quoted name without a comma, `""` above an unquoted text is no gap either (own-column-name-with-space-is-refused; `AmbiguousLinesTest.emptyTextBelowAQuotedNameIsNoGap`).
 - **Test.** `OutputColumnsTest.onlyColumnWithDelimitersIsReadBackByAJobThatMapsLines` and `partsOfOneOptionalColumnHaveOneHeader`; `AmbiguousLinesTest.onlyColumnMayHoldDelimiters`, `unquotedNameDirectlyAboveDelimitersNeedsAnOption` and `titleUnlikeTheNameOfAnOnlyColumnIsSkipped`.
 - **Cost.** The first line of such a TSV output changes. A title of one word in lower case, directly above a table, needs `--header-line` in a job that maps lines, except with tabs or with commas in declared CSV.

@@ -450,6 +450,11 @@ final class LayoutDetector {
   private void checkSingleColumnHeader(SampleRow header, List<SampleRow> rows)
       throws InvalidInputException {
     SampleRow previous = header;
+    // Below a name that is quoted without need, as Millrace writes it, "" is an empty text.
+    boolean hasQuotedName =
+        header.hasQuotedField
+            && !header.values.getFirst().contains(",")
+            && sample.bytes()[header.nextStart - 2] == '"';
     boolean needsBothSigns = HeaderPattern.isLowerCaseName(header.values.getFirst());
     for (int index = 0; index + 1 < rows.size() && !isNumeric(rows.get(index)); index++) {
       SampleRow row = rows.get(index);
@@ -462,7 +467,7 @@ final class LayoutDetector {
         boolean followsGap =
             start - previous.nextStart > findNextRowStart(row) - row.nextStart
                 || previous.isComment()
-                || previous.countValues() == 0;
+                || (previous.countValues() == 0 && (!hasQuotedName || row.hasQuotedField));
         List<SampleRow> laterRows = rows.subList(index + 1, rows.size());
         boolean isAboveNumbers =
             laterRows.stream().anyMatch(LayoutDetector::isNumeric)

@@ -420,6 +420,14 @@ class AmbiguousLinesTest {
     assertThat(tester.runJob().getRows()).isEqualTo(rows.strip().lines().toList());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Campaign name", "cost.usd", "user-id"})
+  void emptyTextBelowAQuotedNameIsNoGap(String name) {
+    String content = "\"" + name + "\"\n\"\"\nsummer\nwinter\n";
+    assertThat(createTester(PrintLines.class, "a", content).enableHeader().runJob().getRows())
+        .containsExactly("\"\"", "summer", "winter");
+  }
+
   @Test
   void unquotedNameDirectlyAboveDelimitersNeedsAnOption() {
     String content = "key\nc1|unknown\nc2|5\nc3|7\nc4|9\n";
