@@ -1,6 +1,7 @@
 package dev.millrace.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -223,6 +224,24 @@ class InputListerTest {
     createFiles("logs/06", "logs/07.tmp");
 
     assertThatThrownBy(() -> listNames("logs/07.tmp")).isInstanceOf(StorageException.class);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "shell-glob-reads-uncommitted-files", message = "to raise a throwable")
+  void refusesAnExpandedRecursiveGlobWithoutAnOrdinaryMatchNearby() throws IOException {
+    createFiles("logs/06", "logs/late/07.tmp");
+
+    assertThatThrownBy(() -> listNames("logs/06", "logs/late/07.tmp"))
+        .isInstanceOf(StorageException.class);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "shell-glob-reads-uncommitted-files", message = "a shell may have added")
+  void readsANamedTemporaryDirectoryBesideAnUnrelatedInput() throws IOException {
+    createFiles("logs/2027/events.tsv", "work.tmp/corrections.tsv");
+
+    assertThatCode(() -> listNames("logs/2027/events.tsv", "work.tmp/corrections.tsv"))
+        .doesNotThrowAnyException();
   }
 
   @Test
