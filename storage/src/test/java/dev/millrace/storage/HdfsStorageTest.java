@@ -369,7 +369,9 @@ class HdfsStorageTest extends StorageContract {
                 getClass().getClassLoader(),
                 new Class<?>[] {Storage.class},
                 (_, method, arguments) -> {
+                  // A repeated listing adds watches, which make no call on HDFS.
                   if (Thread.currentThread().equals(caller)
+                      && !method.getName().equals("watchRenames")
                       && arguments[0] instanceof StoragePath path) {
                     sequentialPaths.add(path);
                   }
