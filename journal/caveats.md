@@ -21,7 +21,7 @@ that still holds, and links to where the manual states it.
 | 11 | A job can end in a third state, `UNKNOWN` | [Open](bug-unknown-outcome-after-restart.md), in fewer cases |
 | 12 | A job can count as committed with no output at its path | [Fixed](bug-committed-state-without-output.md) without a decided commit. Otherwise something else removed it, against the assumption of [P2](../docs/guarantees.md#p2-output-is-all-or-nothing) |
 | 13 | Map-only, partitioned and `--unsorted-output` jobs do not write R sorted files. The commit needs an atomic rename and no other writer | Assumptions of [P2](../docs/guarantees.md#p2-output-is-all-or-nothing) and of [that option](../docs/streaming.md). The user asks for those layouts |
-| 14 | Reattaching compares only metadata. `--detach` and `wait` do not check the output | [Fixed, but open](bug-edited-output-reattaches.md) where the coordinator cannot check the content. The rest is an assumption: those commands' [exit codes](../docs/cli.md#exit-codes) |
+| 14 | Reattaching compares only metadata. `--detach` and `wait` do not check the output | [Fixed](bug-edited-output-reattaches.md), by a refusal where the coordinator cannot check the content. The rest is an assumption: those commands' [exit codes](../docs/cli.md#exit-codes) |
 | 15 | Right after a commit only one machine may be lost, and output is only as durable as its storage | Assumption of [P3](../docs/guarantees.md#p3-committed-output-survives-any-later-worker-loss) |
 | 16 | Committed reduces rerun after an upgrade, a lost file, or nondeterminism under `--verify off` | [Fixed](bug-upgrade-reruns-committed-reducers.md) for an upgrade that keeps the task code. Any other must rerun them, or one output would mix two engines. The others are assumptions of [P4](../docs/guarantees.md#p4-a-coordinator-restart-reruns-no-committed-reduce-task); a lost file of a [stage](bug-pipeline-fails-on-lost-stage-file.md) or of [skipped records](bug-lost-bad-record-file-commits.md) now restarts the whole job |
 | 17 | The old output stays hidden after a restore that lacks the job, or a machine's failure under `--sequential` | Assumption: no log remains to undo the swap, so [you move it back](../docs/storage.md#output). The rerun that ignored it is [fixed](bug-sequential-overwrite-crash-opens-table.md) |
@@ -32,7 +32,7 @@ that still holds, and links to where the manual states it.
 | 22 | A job can fail without a failed task: for full storage, a lost artifact, two hung leaders, too many results, a lost stage file, or a new open file after an upgrade | Fixed for [a lost stage file](bug-pipeline-fails-on-lost-stage-file.md) and [false overflows](bug-small-output-fails-under-space-quota.md). The others are unchanged assumptions about [storage](../docs/storage.md), [limits](../docs/operations.md#limits-and-retention) and [upgrades](../docs/operations.md#upgrading) |
 | 23 | Backups are refused while I/O or slots are saturated. One bad link delays a shuffle. Erasure-coded reads never leave a slow DataNode | Fixed for a [very slow source](bug-very-slow-source-is-kept.md). The rest are unchanged limits of speed: [backups](../docs/recovery.md#backups-and-copies), [links](../README.md#limits), [reads](../docs/storage.md#how-blocks-are-read) |
 | 24 | Isolation is no sandbox, a shared identity exposes all jobs' data, and staging may stay open to a group | Assumptions of the [security model](../docs/security.md#users) and of [permissions](../docs/storage.md#permissions) |
-| 25 | NFS, the systemd units, several racks and storage policies have not been run | Open, and [stated](../README.md#limits). Only the copying of a storage policy has gained a test |
+| 25 | NFS, the systemd units, several racks and storage policies have not been run | Open, and [stated](../README.md#limits). Two racks have since been run on one machine, and the copying of a storage policy has a test |
 
 ## Contradictions
 

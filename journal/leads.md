@@ -55,6 +55,24 @@ A linked file says whether its bug is fixed.
 | Blocks cannot be placed minutes after a partition has ended | [failed-writes-reserve-datanodes](bug-failed-writes-reserve-datanodes.md), the likely cause, in a unit test |
 | The `Text` check omits a very large method; an EIO while Python imports its runtime | [large-method-verify-error](bug-large-method-verify-error.md), [python-runtime-read-error-blames-job](bug-python-runtime-read-error-blames-job.md) |
 | `--sequential` opens all sorted runs; a Parquet row group exhausts a small heap | [sequential-opens-all-runs](bug-sequential-opens-all-runs.md), [parquet-row-group-exhausts-small-heap](bug-parquet-row-group-exhausts-small-heap.md) |
+| The JIT compiler takes an excluded branch | [short-array-read-out-of-bounds](bug-short-array-read-out-of-bounds.md) |
+| A client of a deposed leader gets an earlier run's outcome | [deposed-leader-gives-earlier-outcome](bug-deposed-leader-gives-earlier-outcome.md) |
+| A job of 0.3.0 has no record of its mount | [coordinator-before-mount-ends-jobs](bug-coordinator-before-mount-ends-jobs.md), in a unit test |
+| An overwrite replaces a concurrent job's output behind a Router, or with a wrong clock | [alias-with-other-name-loses-output](bug-alias-with-other-name-loses-output.md), in unit tests |
+| A changed program exists only on the workers | [edited-installed-script-reattaches](bug-edited-installed-script-reattaches.md) |
+| A commit's marker misleads after a rename away and back | [unknown-outcome-after-restart](bug-unknown-outcome-after-restart.md), in a unit test |
+| A misspelled `settings` key is ignored | [misspelled-setting-is-ignored](bug-misspelled-setting-is-ignored.md) |
+| A file arrives after a shell's expansion; one deletion beside steady arrivals | [shell-glob-reads-uncommitted-files](bug-shell-glob-reads-uncommitted-files.md), [deletion-refuses-growing-input](bug-deletion-refuses-growing-input.md), in unit tests |
+| Stray quotes join rows after a quoted comma | [stray-quotes-join-rows-after-quoted-comma](bug-stray-quotes-join-rows-after-quoted-comma.md) |
+| `object()` loses its identity; a `namedtuple` fills columns by position | [python-sentinel-loses-identity](bug-python-sentinel-loses-identity.md), [python-namedtuple-fills-other-column](bug-python-namedtuple-fills-other-column.md) |
+| A cleaner of `/var/tmp` removes a log's marker | [cleaner-removes-log-marker](bug-cleaner-removes-log-marker.md) |
+| A job's files stay on a disk whose lookups fail | [failed-deletion-leaves-job-files](bug-failed-deletion-leaves-job-files.md), in a test |
+| The HDFS writer leaves acknowledgements unread | [unread-heartbeats-fail-hdfs-write](bug-unread-heartbeats-fail-hdfs-write.md), with accelerated heartbeats |
+| A cluster that never started cannot be deleted; a pipeline with only named inputs is refused | [unstarted-cluster-cannot-be-deleted](bug-unstarted-cluster-cannot-be-deleted.md), [pipeline-with-only-named-inputs](bug-pipeline-with-only-named-inputs.md) |
+| The job page polls every attempt | [job-page-polls-every-attempt](bug-job-page-polls-every-attempt.md), with 100,002 maps |
+| Two stages' counters interleave | [streaming-counters-interleave](bug-streaming-counters-interleave.md) |
+| A lookup's fallback in another class fails the `Text` check | [text-check-fails-converting-subclass](bug-text-check-fails-converting-subclass.md) |
+| Parquet's spill file reaches the scratch limit; a sparse HDFS glob is slow | [parquet-spill-reaches-scratch-limit](bug-parquet-spill-reaches-scratch-limit.md), [sparse-hdfs-glob-is-slow](bug-sparse-hdfs-glob-is-slow.md) |
 
 Three more have the cause of a fixed bug, and were not run by themselves: two splits read one record after NULs ([csv-hole-at-split](bug-csv-hole-at-split.md)), an old leader's late
 `StartAttempt` fills a slot ([deposed-leader-deletes-output](bug-deposed-leader-deletes-output.md)), and a group that reaches the scratch limit hangs ([repeated-reducer-hangs](bug-repeated-reducer-hangs.md)).
@@ -77,6 +95,16 @@ Three more have the cause of a fixed bug, and were not run by themselves: two sp
 | Seed 430, in which no map reran for suspended machines | In 40 runs of the model with two machines paused for good, every job committed within 6.4 s of the pause |
 | A leader does not answer for 50 s as a large shuffle begins | In five runs of 20,000 x 2,000 on 3 to 6 workers, three with kills, it always answered within 3 s |
 | Quotas by storage type; an erasure-coded group with a corrupt block and a dead DataNode | Run |
+| A deposed leader that fails a job for lack of space deletes attempt files | The leader was paused 2 to 4 s after a tmpfs filled. Twice the standby committed the right rows, and twice the job had already failed. The window between decision and deletion was not hit |
+| Committed reduces rerun if their replicas are only unreachable | They do: 10 of 20, with five of seven DataNodes paused, and the output was right. The NameNode cannot tell that from a loss |
+| A slow disk probe makes failures of user code free | It does, as documented for a disk fault. With probes of 7 s a job still ran after 26 attempts, and failed with its own error once the disk was fast |
+| Cut shuffle replies, shuffle authentication, shared scans | Proxies closed 15 replies, reset 9 and flipped a bit in 18, with kills and a pause. All 9 jobs were right, and 1,653 of 5,614 maps directly followed another job's map of their split. Requests with a changed signature were refused |
+| A slow worker with a large inventory | A worker with 4,000 maps of 1,000 counters ran a tenth of the time across a failover. The job was right 11 s later, without a rerun |
+| Delegation tokens are never cancelled | They are not, as documented. A user has one for all jobs, which expires one renewal interval after the last |
+| Jobs took 276 s across a NameNode restart | Not with 3 workers: the slowest of 81 jobs took 15 s across four restarts. 150 workers were not run |
+| `--overwrite=all` does not bypass the refusal of another order of partition columns | Intended, because the other copy would remain. With the whole table as the output, it replaces the table |
+| A 0.3.0 client's `--total-order` job commits other bytes than `--sequential` | Only the files' ranges differ. The concatenated parts are equal |
+| NameNode failover; a log in an encryption zone; two racks | About 25 failovers under overwrites, with Kerberos, TLS and isolation; a real KMS with a restart and deleted keys; 23 jobs under faults |
 
 ## Not tried
 
@@ -84,41 +112,30 @@ Some have a judgment from reading the code, which is no test. A few were seen on
 
 **Loss, wrong answer or leak**
 
-- A client that reaches only a deposed leader can get an earlier run's outcome, by reading. Only a [stale running state](bug-deposed-leader-keeps-clients.md) was shown.
-- A deposed leader that fails a job for lack of space deletes attempt files without a write to the log. By reading, the result is right.
-- A job that 0.3.0 accepted has no record of its mount, so a leader without that mount still ends it as `UNKNOWN`.
-- An overwrite replaces a concurrent job's output behind a Router, or after a successor's clock has misdated it.
 - No checksum covers the arithmetic of the fold of merged aggregates. By reading, only an error of the processor or memory reaches it.
-- Delegation tokens are never cancelled, and expire after one renewal interval.
-- Without `--overwrite`, a repeated job ID reattaches if a changed installed program exists only on the workers.
-- A [marker of a pending commit](bug-unknown-outcome-after-restart.md) misleads if the state directory is renamed away, a copy leads, and the original is renamed back.
-- An HTTP submission ignores misspelled `settings` keys.
-- A file that arrives between a shell's expansion of a glob and the listing defeats the check for temporary entries.
-- Below a header, stray quotes join rows if a quoted value also holds a comma. Seen once.
-- In Python, an `object()` value loses its identity in `reduce`, and a `namedtuple` fills `OUTPUT_COLUMNS` by position whatever its field names. Seen once.
-- A cleaner of `/var/tmp` removes a coordinator's marker of its log.
-- The JIT compiler may take an [excluded branch](bug-short-array-read-out-of-bounds.md) in other chains of comparisons. Seen once.
+- JDK 25.0.3 has [another fault of its JIT compiler](bug-short-array-read-out-of-bounds.md), shown only under `-Xcomp`.
+- For a job that maps lines, `"Report"`, an empty line and `cost` above numbers makes `cost` a record, and `"Country"` above a bare `c1|unknown` loses a row. Each seen once.
+- For a repeated job ID, an installed program that no node has any more counts as unchanged.
+- Over HTTP without an `Idempotency-Key`, the delayed duplicate of a refused submission can still run.
+- `cancel` of a job that has failed prints "Cancelled" and exits with 0. Seen twice.
+- `//DEPS` drops a repository's `checksumPolicy`, by reading.
+- Concurrent backfills with different spellings of one value; stale reads from an unfenced NameNode.
 
 **Hang, crash or wrong failure**
 
-- A job's files on a disk on which even lookups fail stay until the worker restarts.
-- A single job reruns committed reduces whose replicas are only unreachable. By reading, the result is right.
-- The HDFS writer reads acknowledgements only at a sync. By reading, the socket's buffers take hours to fill.
-- A slow disk probe makes failures of user code free. By reading, that ends after 50 faults and 30 minutes.
-- `cluster stop --delete` refuses a cluster that never started for a malformed `coordinator.state-uri`. Seen once.
-- The job page polls a reply of 256 MB for 1,000,000 maps.
-- Two stages of a streaming command that write counters interleave their lines, and fail the job. Seen once.
-- A pipeline with only named inputs is refused for lacking `--input`. Seen once.
-- An overriding lookup whose fallback converts the key in another class fails the `Text` check.
-- One deletion beside steady arrivals refuses an input, because `StableListing` never clears `removedPath`.
-- `--overwrite=all` does not bypass the refusal of a partition with another order of columns.
-- The spill file of Parquet output is never truncated, and may reach the scratch limit.
-- A sparse HDFS glob over 4,000 directories took 21 to 34 s on a loaded machine, and 5 to 11 s in 0.3.0.
-- Each seen once, and not explained: jobs that took 276 s across a NameNode restart, and a benchmark that stalled before its first job.
+- Preemption scans only 64 attempts, so a confirmation may wait behind a lower priority on a very large host.
+- A job that is suspended for disk space may wait for one that is stalled on storage.
+- A leader with a read-only mount may refuse submissions without a takeover, and keep a cancelled job's staging directory.
+- A data directory that looks absent for a while keeps an ended job's files.
+- A job fails while its input's mount is absent if the bare mount point has entries, by reading. A flapping output mount failed a pipeline's restart once.
+- Reattaching while the input's mount is absent exits with 2, and calls a pipeline's input changed. Seen once.
+- A reloaded library that listens on a fixed port may fail.
+- `grep nomatch | cut -f1 || true` fails its job, and so does a status line beside another stage's counter. Each seen once.
+- An HDFS glob holds up to 1,000,000 prefetched entries, whose memory was not measured.
+- A benchmark once stalled before its first job.
 
 **Configurations**
 
-- The billing rollup's full shape on HDFS or off loopback; several racks; `distcp` of a state directory; a log in an encryption zone.
-- Shuffle authentication from outside; replies that are cut off in mid-body; mounts that come and go; a slow worker with a large inventory.
-- A Router with Kerberos; a failover between active and standby NameNodes.
+- The billing rollup's full shape on HDFS or off loopback; the loss of a rack; `distcp` of a state directory; a Router with Kerberos.
+- Clock skew between coordinators; an input's mount that is absent only on the workers; the query for installed programs under isolation.
 - Files that real Hive or Trino wrote; the Gradle example. `bin/test-release` builds the Maven example.

@@ -20,6 +20,7 @@ import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.FileStorage;
 import dev.millrace.storage.pipeline.PipelineGraph;
 import dev.millrace.storage.routing.RoutingStorage;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -308,6 +309,17 @@ class StagingDirectoryTest {
 
     assertThat(runOperation(new StorageOperation.VerifyStaging(KEY, createPlan(), "identity")))
         .isEqualTo(new StorageResult.StagingMissing());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "coordinator-before-mount-ends-jobs", message = "StagingMissing")
+  void waitsForAMountOutsideFstabIfAnEarlierReleaseRecordedNoMount() throws IOException {
+    Path mountPoint = Files.createDirectory(directory.resolve("mount"));
+    String outputUri = StoragePath.of(mountPoint.resolve("output")).toString();
+    JobPlan plan =
+        JobPlanner.setStagingPaths(JobPlan.newBuilder().setOutputUri(outputUri), KEY).build();
+    assertThat(runOperation(new StorageOperation.VerifyStaging(KEY, plan, "identity")))
+        .isInstanceOf(StorageResult.Unavailable.class);
   }
 
   private JobPlan createPlan() {
