@@ -12,4 +12,5 @@ Found by a model testing the fixes of formats.
   Above values without delimiters a word in any case counts, or `"Country"` above an empty text would need an option; the same model found that, as the case own-capitalized-column-is-refused.
   Below any other quoted name without a comma, `""` above an unquoted text is no gap either (own-column-name-with-space-is-refused; `AmbiguousLinesTest.emptyTextBelowAQuotedNameIsNoGap`).
 - **Test.** `OutputColumnsTest.onlyColumnWithDelimitersIsReadBackByAJobThatMapsLines` and `partsOfOneOptionalColumnHaveOneHeader`; `AmbiguousLinesTest.onlyColumnMayHoldDelimiters`, `unquotedNameDirectlyAboveDelimitersNeedsAnOption` and `titleUnlikeTheNameOfAnOnlyColumnIsSkipped`.
+- **Open.** Two files that Millrace does not write are still misread, as in 0.3.0: `"Country"` above a bare `c1|unknown`, and the title `"Report"` above `cost` and numbers. Each has the bytes of the other reading too, so a fix would be a refusal; none has been tried. The expected failures are `AmbiguousLinesTest.capitalizedNameAboveDelimitersLosesNoRecord` and `quotedTitleAboveOneColumnIsSkipped`.
 - **Cost.** The first line of such a TSV output changes. A title of one word in lower case, directly above a table, needs `--header-line` in a job that maps lines, except with tabs or with commas in declared CSV.

@@ -114,7 +114,6 @@ Some have a judgment from reading the code, which is no test. A few were seen on
 
 - No checksum covers the arithmetic of the fold of merged aggregates. By reading, only an error of the processor or memory reaches it.
 - JDK 25.0.3 has [another fault of its JIT compiler](bug-short-array-read-out-of-bounds.md), shown only under `-Xcomp`.
-- For a job that maps lines, `"Report"`, an empty line and `cost` above numbers makes `cost` a record, and `"Country"` above a bare `c1|unknown` loses a row. Each seen once.
 - For a repeated job ID, an installed program that no node has any more counts as unchanged.
 - Over HTTP without an `Idempotency-Key`, the delayed duplicate of a refused submission can still run.
 - `cancel` of a job that has failed prints "Cancelled" and exits with 0. Seen twice.

@@ -518,6 +518,22 @@ class AmbiguousLinesTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "own-one-column-output-with-delimiters", message = "Expected size: 4")
+  void capitalizedNameAboveDelimitersLosesNoRecord() {
+    String content = "\"Country\"\nc1|unknown\nc2|5\nc3|7\nc4|9\n";
+    JobTester tester = createTester(PrintLines.class, "a", content).enableHeader();
+    assertThat(tester.runJob().getRows()).hasSize(4);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "own-one-column-output-with-delimiters", message = "Expected size: 3")
+  void quotedTitleAboveOneColumnIsSkipped() {
+    String content = "\"Report\"\n\ncost\n1\n2\n3\n";
+    JobTester tester = createTester(PrintLines.class, "a", content).enableHeader();
+    assertThat(tester.runJob().getRows()).hasSize(3);
+  }
+
+  @Test
   void provenQuotingJoinsLinesWithNumbersInOtherColumns() {
     String content = "1,\"hat,5\nsock,3\",60.84\n2,\"shoes,8\",56.2\n";
     assertThat(createTester(PrintLines.class, "a", content).runJob().getRows()).hasSize(2);
