@@ -122,6 +122,7 @@ Some have a judgment from reading the code, which is no test. A few were seen on
 
 **Hang, crash or wrong failure**
 
+- With 86 workers of two slots on 8 overloaded cores, reruns for slow sources preempted their own job's reducers 1,429 times, and 21 reduces finished in 200 s. `Preemptor.mayDisplaceReducers` has no limit for one reducer. Seen once.
 - Preemption scans only 64 attempts, so a confirmation may wait behind a lower priority on a very large host.
 - A job that is suspended for disk space may wait for one that is stalled on storage.
 - A leader with a read-only mount may refuse submissions without a takeover, and keep a cancelled job's staging directory.
