@@ -24,7 +24,9 @@ public final class Backfill {
   /** Its value is the upper-case name of {@code --output-format}. It is absent for TSV. */
   public static final String FORMAT_SETTING = "output.format";
 
-  /** Its value is the output's URI. Like the next two settings, it is added only for the tasks. */
+  /**
+   * Its value is the output's URI. Like the next three settings, it is added only for the tasks.
+   */
   public static final String OUTPUT_SETTING = "output.backfill-uri";
 
   /** Its value is "true" under {@code --overwrite=all}, which may change a table's format. */
@@ -32,6 +34,12 @@ public final class Backfill {
 
   /** Its value is equal in the tasks of one run of a job, and in no others. */
   public static final String RUN_SETTING = "output.backfill-run";
+
+  /**
+   * Its value is the names, joined by "/", of the partitions that other jobs were writing at the
+   * submission, beside the output or one of its ancestors.
+   */
+  public static final String CONCURRENT_PARTITIONS_SETTING = "output.backfill-concurrent";
 
   private static final Pattern FORMAT_SUFFIX =
       Pattern.compile("\\.(csv|json|parquet)(\\.(gz|zst|bz2))?$");
@@ -57,7 +65,11 @@ public final class Backfill {
 
   /** Returns what a job's tasks need beyond {@code settings} to compare their rows with a table. */
   public static Map<String, String> buildTaskSettings(
-      Map<String, String> settings, String outputUri, boolean allowsAnyFormat, String runId) {
+      Map<String, String> settings,
+      String outputUri,
+      boolean allowsAnyFormat,
+      String runId,
+      String concurrentPartitions) {
     return getPartition(settings).isEmpty()
         ? Map.of()
         : Map.of(
@@ -66,7 +78,9 @@ public final class Backfill {
             ANY_FORMAT_SETTING,
             String.valueOf(allowsAnyFormat),
             RUN_SETTING,
-            runId);
+            runId,
+            CONCURRENT_PARTITIONS_SETTING,
+            concurrentPartitions);
   }
 
   /**
@@ -176,7 +190,6 @@ public final class Backfill {
    */
   public static void checkNoDuplicate(
       Storage storage, StoragePath output, Map<String, String> settings) throws StorageException {
-    List<String> values = new ArrayList<>();
     List<String> columns =
         getPartition(settings).isEmpty()
             ? List.of()
@@ -185,7 +198,6 @@ public final class Backfill {
                 .toList();
     for (StoragePath path = output; path.isPartition(); path = path.getParent()) {
       String[] own = path.getName().split("=", 2);
-      values.addFirst(own[1]);
       List<StoragePath> siblings = listPartitions(storage, path.getParent());
       for (StoragePath sibling : siblings) {
         String[] other = sibling.getName().split("=", 2);
@@ -204,6 +216,19 @@ public final class Backfill {
         IncompleteNames.checkNewPartition(storage, path, siblings);
       }
     }
+    checkNoOtherSpelling(storage, output, /* concurrentPartitions= */ "");
+  }
+
+  /**
+   * Throws if the table, or a name in {@code concurrentPartitions}, has another spelling of a value
+   * in {@code output}. See {@link #CONCURRENT_PARTITIONS_SETTING}.
+   */
+  public static void checkNoOtherSpelling(
+      Storage storage, StoragePath output, String concurrentPartitions) throws StorageException {
+    List<String> values = new ArrayList<>();
+    for (StoragePath path = output; path.isPartition(); path = path.getParent()) {
+      values.addFirst(PartitionValues.getValue(path.getName()));
+    }
     // Text may have both 7 and 007. Only a task knows the column's type, so a directory that exists
     // counts as a value of its own, unless it differs only in its escapes.
     StoragePath path = output;
@@ -217,6 +242,7 @@ public final class Backfill {
               storage,
               path,
               count,
+              concurrentPartitions,
               (index, value) ->
                   exists
                       ? PartitionValues.isSameText(values.get(index), value)
@@ -259,17 +285,27 @@ public final class Backfill {
 
   /**
    * Returns another directory that spells the last {@code count} partitions of {@code output}. It
-   * skips an empty one, which a failed job may have left.
+   * skips an empty one, which a failed job may have left, but takes a sibling that is in {@code
+   * concurrentPartitions} even if it does not exist yet.
    */
   public static Optional<StoragePath> findDuplicate(
-      Storage storage, StoragePath output, int count, ValueMatcher matcher)
+      Storage storage,
+      StoragePath output,
+      int count,
+      String concurrentPartitions,
+      ValueMatcher matcher)
       throws StorageUnavailableException {
     for (StoragePath path : new TreeSet<>(listSpellings(storage, output, count, matcher))) {
       if (!path.equals(output) && mayHoldRows(storage, path)) {
         return Optional.of(path);
       }
     }
-    return Optional.empty();
+    return Arrays.stream(concurrentPartitions.split("/"))
+        .filter(
+            name -> name.contains("=") && output.isPartition() && !name.equals(output.getName()))
+        .filter(name -> isSpelling(name, getColumn(output.getName()), count - 1, matcher))
+        .findFirst()
+        .map(name -> output.getParent().resolve(name));
   }
 
   /**
@@ -312,17 +348,25 @@ public final class Backfill {
     if (count == 0 || !path.isPartition()) {
       return List.of(path);
     }
-    String column = normalizeColumn(path.getName().split("=", 2)[0]);
+    String column = getColumn(path.getName());
     List<StoragePath> spellings = new ArrayList<>();
     for (StoragePath parent : listSpellings(storage, path.getParent(), count - 1, matcher)) {
       for (StoragePath sibling : listPartitions(storage, parent)) {
-        String[] other = sibling.getName().split("=", 2);
-        if (normalizeColumn(other[0]).equals(column) && matcher.isOwnValue(count - 1, other[1])) {
+        if (isSpelling(sibling.getName(), column, count - 1, matcher)) {
           spellings.add(sibling);
         }
       }
     }
     return spellings;
+  }
+
+  private static boolean isSpelling(String name, String column, int index, ValueMatcher matcher) {
+    return getColumn(name).equals(column)
+        && matcher.isOwnValue(index, PartitionValues.getValue(name));
+  }
+
+  private static String getColumn(String partitionName) {
+    return normalizeColumn(partitionName.split("=", 2)[0]);
   }
 
   /** Readers match a column regardless of case and separators. */

@@ -3,6 +3,7 @@ package dev.millrace.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.systemtests.client.Cli;
+import dev.millrace.systemtests.client.ClusterClient;
 import dev.millrace.systemtests.client.CommandResult;
 import dev.millrace.systemtests.support.FileTrees;
 import java.io.IOException;
@@ -154,6 +155,56 @@ class CommitIT {
     CommandResult result = SharedCluster.getClient().runCommand("wait", jobId);
     assertThat(result.stdout() + result.stderr()).contains(advice);
     assertThat(table.resolve("column_1=d2")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"int, 7, 07, 2", "java.math.BigDecimal, 0.1, 0.10, 1", "String, 1.1, 1.10, 0"})
+  void aBackfillDoesNotRepeatThePartitionOfAnActiveJob(
+      String type, String activeValue, String value, int expectedExitCode) throws IOException {
+    Path gate = directory.resolve("gate");
+    Path source =
+        Files.writeString(
+            directory.resolve("Rows.java"),
+            """
+            import dev.millrace.api.*;
+            public class Rows implements Mapper<Rows.Row, Void, Rows.Row> {
+              record Row(%s part, long cost) {}
+              public void map(Row row, Emitter<Void, Row> output) throws Exception {
+                output.emit(null, row);
+                while (row.cost() == 5 && !new java.io.File("%s").exists()) Thread.sleep(20);
+              }
+            }
+            """
+                .formatted(type, gate));
+    List<Object> job = List.of("run", source, "--partition-by=part", "--reducers=0");
+    Path table = directory.resolve("table");
+    String activeId = "backfill-" + UUID.randomUUID();
+    ClusterClient client = SharedCluster.getClient();
+    client
+        .runCommand(
+            job,
+            List.of("--detach", "--job-id", activeId, "--backups=off", "--verify=off"),
+            "--input="
+                + Files.writeString(directory.resolve("a.csv"), "part,cost\n" + activeValue + ",5"),
+            "--output=" + table.resolve("part=" + activeValue))
+        .requireSuccess();
+
+    CommandResult result;
+    try {
+      result =
+          client.runCommand(
+              job,
+              "--input="
+                  + Files.writeString(directory.resolve("b.csv"), "part,cost\n" + value + ",6"),
+              "--output=" + table.resolve("part=" + value));
+    } finally {
+      Files.createFile(gate);
+    }
+    client.runCommand("wait", activeId).requireSuccess();
+
+    assertThat(result.exitCode()).as(result.stderr()).isEqualTo(expectedExitCode);
+    assertThat(result.stderr().contains("would repeat")).isEqualTo(expectedExitCode != 0);
+    assertThat(Files.exists(table.resolve("part=" + value))).isEqualTo(expectedExitCode == 0);
   }
 
   @Test

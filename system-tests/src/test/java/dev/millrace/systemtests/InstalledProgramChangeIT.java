@@ -44,6 +44,38 @@ class InstalledProgramChangeIT {
     Files.writeString(module, "__version__ = '1'\nRATE = 30\n");
 
     assertThat(client.runCommand(command).stderr()).contains("has changed", "--overwrite");
+
+    Files.move(
+        module, Files.createDirectory(module.resolveSibling("rates")).resolve("__init__.py"));
+
+    assertThat(client.runCommand(command).stderr()).contains("no node", "--overwrite");
+  }
+
+  @Test
+  void aShippedModuleIsNotInstalledUnderItsRealPath(@TempDir Path directory) throws IOException {
+    String job =
+        """
+        import os, sys
+        sys.path.insert(0, os.path.dirname(os.path.realpath(__file__)))
+        import rates
+
+        def map(line):
+            yield "c1", rates.RATE
+        """;
+    List<Object> command =
+        List.of(
+            "run",
+            Files.writeString(directory.resolve("price.py"), job),
+            "--file=" + Files.writeString(directory.resolve("rates.py"), "RATE = 2\n"),
+            "--job-id=shipped-module",
+            "--reducers=0",
+            "--input=" + Files.writeString(directory.resolve("input"), "a\n"),
+            "--output=" + directory.resolve("output"));
+    ClusterClient client = SharedCluster.getClient();
+    client.runCommand(command).requireSuccess();
+
+    assertThat(client.runCommand(command, "--overwrite").requireSuccess().stderr())
+        .contains("Reattached");
   }
 
   @Test

@@ -1,6 +1,9 @@
 package dev.millrace.cli.jobs;
 
 import dev.millrace.cli.support.ExitCode;
+import dev.millrace.coordinator.core.view.JobState;
+import dev.millrace.coordinator.core.view.JobStatus;
+import dev.millrace.coordinator.core.view.JobSummary;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 
@@ -9,7 +12,20 @@ import picocli.CommandLine.Command;
 public final class CancelCommand extends JobCommand {
   @Override
   public Integer call() throws IOException {
-    json.printResult(connection.createClient().cancelJob(jobId), _ -> "Cancelled job " + jobId);
-    return ExitCode.SUCCESS.getValue();
+    JobStatus status = connection.createClient().cancelJob(jobId);
+    json.printResult(status, _ -> describeOutcome(status.summary()));
+    return (status.summary().state() == JobState.UNKNOWN
+            ? ExitCode.UNKNOWN_OUTCOME
+            : ExitCode.SUCCESS)
+        .getValue();
+  }
+
+  private String describeOutcome(JobSummary job) {
+    if (job.cancelled()) {
+      return "Cancelled job " + jobId;
+    }
+    String outcome =
+        job.state() == JobState.UNKNOWN ? "has an unknown outcome" : "had already failed";
+    return "Job %s %s: %s".formatted(jobId, outcome, job.failure());
   }
 }

@@ -75,6 +75,12 @@ final class CommittingRun {
     } else {
       storage.deleteRecursively(getBadRecordDirectory());
     }
+    try { // No coordinator has kept another job from committing the partition meanwhile.
+      Backfill.checkNoOtherSpelling(
+          storage, layout.outputDirectory(), /* concurrentPartitions= */ "");
+    } catch (IllegalArgumentException e) {
+      throw new StorageException(String.valueOf(e.getMessage()), e);
+    }
     commitOrAbort(outcome.outputDigest(), umask);
     var summary =
         new LocalResult.Summary(

@@ -69,7 +69,8 @@ final class SequentialJob implements SequentialPipeline.Environment, AutoCloseab
               values,
               definition.outputUri(),
               definition.overwrite() == JobSubmission.Overwrite.ALL,
-              UUID.randomUUID().toString()));
+              UUID.randomUUID().toString(),
+              /* concurrentPartitions= */ ""));
     }
     settings = new JobSettings(values);
     try {

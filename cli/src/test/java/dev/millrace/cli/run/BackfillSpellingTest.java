@@ -2,6 +2,7 @@ package dev.millrace.cli.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -133,6 +134,38 @@ class BackfillSpellingTest extends LocalRunFixture {
     Path job = writeJob("int", "7");
     assertThat(runJob(job, "--partition-by=part,site", "--overwrite=all").exitCode()).isZero();
     assertThat(listNames(output)).containsExactly("part=7");
+  }
+
+  @Test
+  void failsIfAnotherSpellingIsCommittedWhileItRuns() throws IOException {
+    assertFailsAfterConcurrentCommit("int", "7", "07");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "concurrent-backfills-repeat-partition", message = "exit code")
+  void failsIfAnotherSpellingOfADecimalIsCommittedWhileItRuns() throws IOException {
+    assertFailsAfterConcurrentCommit("java.math.BigDecimal", "0.1", "0.10");
+  }
+
+  /** The job's map moves the other partition into the table, after it has emitted its row. */
+  private void assertFailsAfterConcurrentCommit(String type, String value, String otherSpelling)
+      throws IOException {
+    Path other = createTable("_other").resolve("_other");
+    Path job = writeJob(type, value);
+    Files.writeString(
+        job,
+        Files.readString(job)
+            .replace(
+                "output.emit(null, row);",
+                "output.emit(null, row); new java.io.File(\"%s\").renameTo(new java.io.File(\"%s\"));"
+                    .formatted(other, other.resolveSibling("part=" + otherSpelling))));
+    output = other.resolveSibling("part=" + value);
+
+    Outcome outcome = runJob(job, "--partition-by=part", "--reducers=0");
+
+    assertThat(outcome.exitCode()).as("exit code").isEqualTo(1);
+    assertThat(outcome.stderr()).contains("would repeat the partition");
+    assertThat(listNames(other.getParent())).containsExactly("part=" + otherSpelling);
   }
 
   private Path createTable(String partition) throws IOException {

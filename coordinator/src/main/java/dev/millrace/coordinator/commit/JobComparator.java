@@ -24,6 +24,11 @@ import java.util.function.Function;
 
 /** Compares storage with the record of a job whose submission has been repeated. */
 record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
+  private static final class InputDifferenceException extends StorageException {
+    InputDifferenceException() {
+      super("The input differs from the pinned one");
+    }
+  }
 
   static InputManifest pinInputs(Storage storage, JobRequest request, ListingScope scope)
       throws StorageException {
@@ -85,8 +90,13 @@ record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
     if (inputDigest.isEmpty()) { // Version 1 of the log.
       return Difference.UNVERIFIABLE;
     }
-    InputManifest manifest = pinInputs(storage, request, scope);
-    if (!inputDigest.equals(computeDigest(manifest)) || !hasSameNamedInputs(request, manifest)) {
+    try {
+      // An active job waits for its input's mount. That of an ended job may be gone for good.
+      InputMounts.runIfMounted(
+          storage,
+          job.getCommitted() ? List.of() : job.getSubmission().getPlan().getInputMountPointsList(),
+          () -> pinUnchangedInputs(request, inputDigest));
+    } catch (InputDifferenceException _) {
       return Difference.INPUT_CHANGED;
     }
     Difference programDifference =
@@ -102,6 +112,15 @@ record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
     return outputDifference == Difference.NONE || programDifference == Difference.PROGRAM_CHANGED
         ? programDifference
         : outputDifference;
+  }
+
+  private InputManifest pinUnchangedInputs(JobRequest request, ByteString inputDigest)
+      throws StorageException {
+    InputManifest manifest = pinInputs(storage, request, scope);
+    if (!inputDigest.equals(computeDigest(manifest)) || !hasSameNamedInputs(request, manifest)) {
+      throw new InputDifferenceException();
+    }
+    return manifest;
   }
 
   private boolean hasSameNamedInputs(JobRequest request, InputManifest manifest)

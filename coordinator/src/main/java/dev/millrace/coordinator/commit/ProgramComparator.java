@@ -53,8 +53,11 @@ record ProgramComparator(Storage storage, Function<List<String>, List<ProgramChe
     if (differences.contains(Difference.PROGRAM_CHANGED)) {
       return Difference.PROGRAM_CHANGED;
     }
-    if (differences.contains(Difference.PROGRAM_UNVERIFIABLE) && answers.isEmpty()) {
+    if (answers.isEmpty() && differences.stream().anyMatch(other -> other != Difference.NONE)) {
       return Difference.PROGRAM_UNREACHABLE;
+    }
+    if (differences.contains(Difference.PROGRAM_MISSING)) {
+      return Difference.PROGRAM_MISSING;
     }
     return differences.contains(Difference.PROGRAM_UNVERIFIABLE) || versions.size() < texts.size()
         ? Difference.PROGRAM_UNVERIFIABLE
@@ -67,6 +70,9 @@ record ProgramComparator(Storage storage, Function<List<String>, List<ProgramChe
     boolean isOnWorkers = !holders.isEmpty();
     if (!isOnWorkers) {
       holders = version.selectHolders(List.of(readOwnChecksums(version.path())));
+    }
+    if (holders.isEmpty()) {
+      return Difference.PROGRAM_MISSING;
     }
     List<ProgramChecksums> boundHolders =
         holders.stream()

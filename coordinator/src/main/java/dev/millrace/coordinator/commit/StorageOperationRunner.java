@@ -5,6 +5,7 @@ import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.message.ProgramChecksums;
 import dev.millrace.protocol.message.ProgramQuery;
+import dev.millrace.storage.Backfill;
 import dev.millrace.storage.ConcurrentCalls;
 import dev.millrace.storage.ListingScope;
 import dev.millrace.storage.OutputPathChecker;
@@ -226,6 +227,14 @@ public final class StorageOperationRunner {
     String ownerId = findOutputOwner(storage, operation);
     if (ownerId != null) {
       return new StorageResult.OutputReserved(ownerId);
+    }
+    try {
+      if (!plan.getConcurrentPartitions().isEmpty()) {
+        Backfill.checkNoOtherSpelling(
+            storage, StoragePath.parse(plan.getOutputUri()), plan.getConcurrentPartitions());
+      }
+    } catch (IllegalArgumentException e) {
+      return new StorageResult.Failed(String.valueOf(e.getMessage()));
     }
     OutputPermissions.createStagingRoot(
         storage, StoragePath.parse(plan.getStagingUri()), operation.umask(), isolatesUsers);

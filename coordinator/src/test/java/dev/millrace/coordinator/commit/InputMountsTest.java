@@ -3,9 +3,13 @@ package dev.millrace.coordinator.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import dev.millrace.coordinator.core.event.StorageResult.Difference;
+import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.storage.InputChangedException;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
+import dev.millrace.storage.ListingScope;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
@@ -18,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InputMountsTest {
   private final Storage storage = new FileStorage();
@@ -50,6 +56,30 @@ class InputMountsTest {
         .isInstanceOf(InputChangedException.class);
     assertThatThrownBy(() -> verifyAbsentFile(Path.of("/proc")))
         .isInstanceOf(InputChangedException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "logs"})
+  void anActiveJobsInputHasNotChangedWhileItsMountPointIsBare(String inputName) throws IOException {
+    Path mountPoint = Files.createDirectory(directory.resolve("volume"));
+    String outputUri = StoragePath.of(directory.toRealPath().resolve("output")).toString();
+    JobEnded.Builder job = JobEnded.newBuilder();
+    job.getSubmissionBuilder()
+        .getRequestBuilder()
+        .addInputUris(mountPoint.resolve(inputName).toString())
+        .setOutputUri(outputUri);
+    job.getSubmissionBuilder()
+        .getPlanBuilder()
+        .setOutputUri(outputUri)
+        .setInputDigest(ByteString.copyFromUtf8("digest"))
+        .addInputMountPoints(mountPoint.toString());
+    var comparator = new JobComparator(storage, job.build(), new ListingScope());
+
+    assertThatThrownBy(() -> comparator.findDifference(_ -> List.of()))
+        .isInstanceOf(StorageUnavailableException.class);
+
+    Files.writeString(Files.createDirectory(mountPoint.resolve("logs")).resolve("new"), "a\n");
+    assertThat(comparator.findDifference(_ -> List.of())).isEqualTo(Difference.INPUT_CHANGED);
   }
 
   private void verifyAbsentFile(Path mountPoint) throws StorageException {

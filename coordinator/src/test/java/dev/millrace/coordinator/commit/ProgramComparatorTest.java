@@ -23,7 +23,8 @@ class ProgramComparatorTest {
     "FILE 00000001, PROGRAM_CHANGED",
     "other-host:FILE e3069283, NONE",
     "other-host:FILE 00000001, PROGRAM_UNVERIFIABLE",
-    "FILE.absent e3069283, PROGRAM_UNVERIFIABLE"
+    "FILE.absent e3069283, PROGRAM_MISSING",
+    "other-host:FILE.absent e3069283, PROGRAM_MISSING"
   })
   void comparesAVersionWithTheLocalFile(
       String version, Difference expected, @TempDir Path directory) throws IOException {

@@ -224,7 +224,7 @@ public final class PythonProgram implements JobProgram {
                 : e;
           }
         });
-    output.getRuntimeVersions().forEach(files.getInstalledPrograms()::addVersion);
+    files.addRuntimeVersions(output.getRuntimeVersions());
   }
 
   private static Path getRuntimeDirectory(TaskContext context) {

@@ -49,6 +49,19 @@ class DeletedClusterIT {
   }
 
   @Test
+  void deletesANamedPipeThatAStoppedTaskHasLeft(@TempDir Path directory) throws Exception {
+    Path clusterDirectory = directory.resolve("cluster");
+    try (var cluster = new StartedCluster(clusterDirectory)) {
+      cluster.startNodes("--workers", 1);
+    }
+    Processes.runCommand("mkfifo", clusterDirectory.resolve("nodes/worker-0/data/pipe").toString());
+
+    Cli.runCommand("cluster", "stop", "--delete", "--dir", clusterDirectory).requireSuccess();
+
+    assertThat(clusterDirectory).doesNotExist();
+  }
+
+  @Test
   void finishesTheDeletionOfAReplacedOutput(@TempDir Path directory) throws Exception {
     var cluster = new StartedCluster(directory.resolve("cluster"));
     try {

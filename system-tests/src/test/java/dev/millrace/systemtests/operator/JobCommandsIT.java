@@ -40,10 +40,23 @@ class JobCommandsIT {
     assertThat(cluster.queryJson("priority", job.id(), 9).get("priority").asInt()).isEqualTo(9);
     assertThat(cluster.queryJson("jobs", "--active").findValuesAsText("id"))
         .containsExactly(job.id());
-    cluster.runCommand("cancel", job.id()).requireSuccess();
+    assertThat(cluster.runCommand("cancel", job.id()).requireSuccess().stdout())
+        .contains("Cancelled job");
 
     assertThat(cluster.runCommand("wait", job.id()).exitCode()).isEqualTo(1);
     assertThat(job.getOutputDirectory()).doesNotExist();
+  }
+
+  @Test
+  void cancellingAFailedJobReportsItsFailure() throws Exception {
+    Path input = Files.writeString(directory.resolve("failed-input"), "a\n");
+    cluster.runCommand(
+        List.of("run", "--job-id=failed", "--mapper=exit 7", "--max-attempts=1"),
+        List.of("--input", input, "--output", directory.resolve("failed-output")));
+
+    assertThat(cluster.runCommand("cancel", "failed").requireSuccess().stdout())
+        .contains("Job failed had already failed")
+        .doesNotContain("Cancelled");
   }
 
   @Test

@@ -44,6 +44,8 @@ public sealed interface StorageResult {
     PROGRAM_CHANGED,
     /** The coordinator cannot check such a program, and no worker has answered. */
     PROGRAM_UNREACHABLE,
+    /** Neither the coordinator nor a worker that has answered has such a program any more. */
+    PROGRAM_MISSING,
     /** Nothing is known to have changed, but no node that has answered can check such a program. */
     PROGRAM_UNVERIFIABLE
   }

@@ -27,7 +27,8 @@ public final class CoordinatorMessages {
             request.getProgram().getSettingsMap(),
             plan.getOutputUri(),
             plan.getOverwrite() == OverwriteMode.OVERWRITE_ALL,
-            plan.getStagingUri());
+            plan.getStagingUri(),
+            plan.getConcurrentPartitions());
     return DefineJob.newBuilder()
         .setJob(ledger.getKey())
         .setJobId(request.getJobId())

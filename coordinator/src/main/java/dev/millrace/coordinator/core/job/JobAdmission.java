@@ -262,7 +262,22 @@ public final class JobAdmission {
     runListing(
         candidate,
         new StorageOperation.PlanJob(candidate.key(), candidate.request()),
-        result -> createStaging(candidate, ((StorageResult.Planned) result).plan()));
+        result ->
+            createStaging(
+                candidate,
+                addConcurrentPartitions(candidate, ((StorageResult.Planned) result).plan())));
+  }
+
+  /**
+   * A check of storage cannot see the outputs of the jobs that {@link #findOutputOwner} considers.
+   */
+  private JobPlan addConcurrentPartitions(Candidate candidate, JobPlan plan) {
+    List<String> otherUris = new ArrayList<>(candidate.committedJobIdsByOutput().keySet());
+    candidatePlans.values().forEach(other -> otherUris.add(other.getOutputUri()));
+    state.getActiveJobs().forEach(job -> otherUris.add(job.getPlan().getOutputUri()));
+    return plan.toBuilder()
+        .setConcurrentPartitions(ConcurrentPartitions.joinNames(plan.getOutputUri(), otherUris))
+        .build();
   }
 
   private void runListing(

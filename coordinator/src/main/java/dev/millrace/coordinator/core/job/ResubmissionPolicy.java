@@ -104,6 +104,9 @@ final class ResubmissionPolicy {
           case PROGRAM_CHANGED ->
               "has committed, but a script or module that it used without shipping it has changed since; pass --overwrite to replace "
                   + earlier.getOutputUri();
+          case PROGRAM_MISSING ->
+              "has committed, but no node that has answered still has a script or module that it used without shipping it; pass --overwrite to replace "
+                  + earlier.getOutputUri();
           case OUTPUT_CHANGED ->
               "has committed, but "
                   + earlier.getOutputUri()

@@ -118,11 +118,15 @@ final class BackfillTable {
       if (hasRows && !path.equals(output)) {
         return;
       }
+      // The other job's tasks see a partition that has rows, so they are the ones to fail.
+      String concurrentPartitions =
+          hasRows ? "" : settings.getValue(Backfill.CONCURRENT_PARTITIONS_SETTING).orElse("");
       Optional<StoragePath> duplicate =
-          Backfill.findDuplicate(storage, path, count, this::isOwnValue);
+          Backfill.findDuplicate(storage, path, count, concurrentPartitions, this::isOwnValue);
       if (duplicate.isPresent() && hasRows) {
         keepsFractionsApart = true;
-        duplicate = Backfill.findDuplicate(storage, path, count, this::isOwnValue);
+        duplicate =
+            Backfill.findDuplicate(storage, path, count, concurrentPartitions, this::isOwnValue);
       }
       if (duplicate.isPresent()) {
         throw new IllegalArgumentException(Backfill.describeDuplicate(output, duplicate.get()));
