@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.StringReader;
 import java.lang.foreign.Arena;
 import java.net.URI;
 import java.nio.channels.FileChannel;
@@ -14,12 +16,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -70,6 +77,8 @@ class DataNodeFaultTest {
             "dfs.encrypt.data.transfer", "true",
             "dfs.encrypt.data.transfer.cipher.suites", "AES/CTR/NoPadding",
             "dfs.namenode.avoid.write.stale.datanode", "false",
+            // The loser of a race between two replicas must not vanish while a test reads it.
+            "dfs.namenode.startup.delay.block.deletion.sec", "3600",
             "dfs.client.socket-timeout", "600000");
     HdfsProcesses.writeSiteFile(directory, settings);
     hdfs = new HdfsProcesses(directory, List.of(), settings);
@@ -112,7 +121,10 @@ class DataNodeFaultTest {
   void replacesADataNodeThatIsKilledAsTheLastBlockEnds() throws Exception {
     try (StorageOutput output = storage.createFile(file)) {
       output.write(CONTENT);
-      waitForReplicaCount(0, 3);
+      // For an incomplete block, the NameNode lists the targets instead of the stored replicas.
+      while (findBlockFiles(listBlocks().getFirst(), FINALIZED).size() < 3) {
+        Thread.sleep(10);
+      }
       hdfs.killDaemon(waitForWritingDataNode());
       output.finish();
     }
@@ -266,8 +278,11 @@ class DataNodeFaultTest {
     }
   }
 
+  /** Uses Hadoop's writer, which adds no fourth replica beside a slow one. */
   private InputFile writeCorruptFile(int corruptReplicaCount) throws Exception {
-    storage.publishFile(file, Arrays.copyOf(CONTENT, 1_000));
+    try (OutputStream output = hadoop.create(file.path(), /* overwrite= */ false)) {
+      output.write(CONTENT, 0, 1_000);
+    }
     waitForReplicaCount(0, 3);
     List<Path> blockFiles = findBlockFiles(listBlocks().getFirst(), FINALIZED);
     for (Path blockFile : blockFiles.subList(0, corruptReplicaCount)) {
@@ -307,9 +322,31 @@ class DataNodeFaultTest {
   }
 
   private void waitForReplicaCount(int blockIndex, int minCount) throws Exception {
-    while (listBlocks().get(blockIndex).getLocations().length < minCount) {
+    while (countReplicas(listBlocks().get(blockIndex)) < minCount) {
       Thread.sleep(10);
     }
+  }
+
+  /**
+   * Counts the reported replicas, and the finalized ones of killed DataNodes. A DataNode
+   * acknowledges a replica before it reports it, so a killed one may never do so.
+   */
+  private static int countReplicas(LocatedBlock block) throws IOException {
+    Set<String> dataNodeIds = new HashSet<>();
+    for (DatanodeInfo location : block.getLocations()) {
+      dataNodeIds.add(location.getDatanodeUuid());
+    }
+    for (Path blockFile : findBlockFiles(block, FINALIZED)) {
+      String dataNode = getDataNodeName(blockFile);
+      if (!hdfs.isRunning(dataNode)) {
+        var version = new Properties();
+        version.load(
+            new StringReader(
+                Files.readString(directory.resolve(dataNode, "data/current/VERSION"))));
+        dataNodeIds.add(Objects.requireNonNull(version.getProperty("datanodeUuid")));
+      }
+    }
+    return dataNodeIds.size();
   }
 
   private List<LocatedBlock> listBlocks() throws IOException {
@@ -322,7 +359,11 @@ class DataNodeFaultTest {
     while (findBlockFiles(block, "rbw").isEmpty()) {
       Thread.sleep(10);
     }
-    return directory.relativize(findBlockFiles(block, "rbw").getFirst()).getName(0).toString();
+    return getDataNodeName(findBlockFiles(block, "rbw").getFirst());
+  }
+
+  private static String getDataNodeName(Path blockFile) {
+    return directory.relativize(blockFile).getName(0).toString();
   }
 
   private static List<Path> findBlockFiles(LocatedBlock block, String subdirectory) {
