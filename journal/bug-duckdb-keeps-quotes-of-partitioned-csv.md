@@ -7,5 +7,4 @@ Found by a model testing the clients.
 - **Fix.** A CSV file with a quoted field has a quoted first name, as TSV has. DuckDB detects the dialect again for a file whose header differs, so no task needs to know about the others, and files without quotes keep their bytes. The reader takes both spellings for the same header, as `getmerge` mixes them. A single name has no third spelling for a record that equals it, so the name of an only column that may need quotes is always quoted.
 - **Test.** `TaskOutputTest.duckDbDetectsQuotingThatTheFirstFileLacks`, and `TextContractTest.laterHeaderOfATableWithoutNumbersNeedsAnOption`.
 - **Cost.** The first line of such files changes, which a program that compares it as text sees. CSV without a header still needs DuckDB's options.
-- **Limit.** DuckDB 1.5.1 can refuse such a table with a schema mismatch, if a later file's first quoted value has a doubled quote or lies beyond its sample. A model testing the clients found that, as the case duckdb-refuses-csv-with-quoted-first-name.
-  No header cures the doubled quote: with the first name or all names quoted, in some files or in all, it fails alike, and with none it keeps the quotes. With `quote` and `escape` it reads the values, and so does DuckDB 2.0.0 without options, as `TaskOutputTest.duckDbReadsALateQuotedFieldWithOrWithoutOptions` shows.
+- **Limit.** [DuckDB 1.5.1 can refuse such a table](bug-duckdb-refuses-csv-with-quoted-first-name.md) without its options.

@@ -114,6 +114,19 @@ class TextFormatsTest extends LocalRunFixture {
   }
 
   @Test
+  void emptyTextAmongNumbersIsALineOfAPythonJobUnlessMapRaises() throws IOException {
+    writeInput("a.csv", "\"key\"\n\"\"\n1\n2\n");
+    String job = "def map(line):\n    yield line, 1\n";
+    assertThat(computeParts(writeFile("count.py", job), "--header", "--reducers=0"))
+        .containsExactly("\"\"\t1\n1\t1\n2\t1\n");
+    Path parsingJob = writeFile("parse.py", job + "    int(line)\n");
+    assertThat(computeParts(parsingJob, "--header", "--reducers=0"))
+        .containsExactly("1\t1\n2\t1\n");
+    assertThat(runJob(parsingJob, "--header", "--reducers=0", "--overwrite").stdout())
+        .contains("2 records", "1 blank row");
+  }
+
+  @Test
   void laterQuotedFieldOfTsvIsABadRecordInEveryKindOfJob() throws IOException {
     writeInput("a.tsv", "site_name\tcost\n" + "é\t1\n".repeat(5000) + "\"é\"\t1\n");
     for (Path job : writeJobs()) {

@@ -1,7 +1,6 @@
 package dev.millrace.engine.format;
 
 import dev.millrace.engine.format.text.JsonColumn;
-import dev.millrace.engine.program.InputOption;
 import dev.millrace.engine.program.InputTally;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.table.BatchColumn;
@@ -16,16 +15,14 @@ import org.jspecify.annotations.Nullable;
 final class ColumnEvidence {
   private final List<Field> fields;
   private final InputTally tally;
-
-  /** Tells apart the columns of a join's two inputs. */
-  private final String nameSuffix;
+  private final JobSettings settings;
 
   private @Nullable BatchColumn records;
 
   ColumnEvidence(List<Field> fields, JobSettings settings, InputTally tally) {
     this.fields = fields;
     this.tally = tally;
-    nameSuffix = InputOption.findSelectedInput(settings).map(name -> " of " + name).orElse("");
+    this.settings = settings;
   }
 
   /**
@@ -46,23 +43,23 @@ final class ColumnEvidence {
     for (int index = 0; index < members.size(); index++) {
       Field field = members.get(index);
       BatchColumn column = parent.getChild(index);
+      String columnName = InputTally.qualifyColumnName(prefix + field.name(), settings);
       if (field.nullability() != Field.Nullability.MAY_BE_ABSENT
           && column.getPresence() != Presence.UNKNOWN) {
-        tally.addColumn(
-            prefix + field.name() + nameSuffix, column.getPresence() == Presence.PRESENT);
+        tally.addColumn(columnName, column.getPresence() == Presence.PRESENT);
       }
       if (column.hasObservedNumberText(BatchColumn.NumberText.NORMALIZED)) {
-        tally.addNormalizedNumberColumn(prefix + field.name() + nameSuffix);
+        tally.addNormalizedNumberColumn(columnName);
       }
       if (column.hasObservedNumberText(BatchColumn.NumberText.TRAILING_ZERO)) {
-        tally.addTrailingZeroColumn(prefix + field.name() + nameSuffix);
+        tally.addTrailingZeroColumn(columnName);
       }
       if (column instanceof JsonColumn json) {
-        String suffix = " (read as " + prefix + field.name() + nameSuffix + ")";
+        String suffix = " (read as " + columnName + ")";
         json.getInexactNames().forEach(name -> tally.addInexactMember(name + suffix));
         json.getShadowedNames().forEach(name -> tally.addShadowedMember(name + suffix));
       }
-      addSpellings(prefix + field.name() + nameSuffix, field, column);
+      addSpellings(columnName, field, column);
       addDescendants(prefix + field.name() + ".", field, column);
     }
   }

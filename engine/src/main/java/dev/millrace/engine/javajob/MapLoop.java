@@ -8,6 +8,7 @@ import dev.millrace.engine.codec.Codec;
 import dev.millrace.engine.format.text.LineBlock;
 import dev.millrace.engine.format.text.LineScanner;
 import dev.millrace.engine.program.InputSource;
+import dev.millrace.engine.program.InputTally.SkipReason;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.StageSettings;
@@ -45,7 +46,7 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
   private long inputRecordCount;
 
   MapLoop(JobInstance instance, InputSource input, RecordSink sink) {
-    this.job = instance.getMapper();
+    this.job = JoinKeyTracker.wrapMapper(instance, input.getTally());
     this.context = instance.context;
     this.guard = instance.guard;
     this.counters = instance.counters;
@@ -107,6 +108,7 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
   }
 
   private void mapBlock(LineBlock block) {
+    isBatchDiscardable |= block.triesEmptyText();
     int lineIndex = 0;
     while (lineIndex < block.getLineCount()) {
       guard.resumeInterrupt();
@@ -184,6 +186,13 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
   private void skipOrFail(LineBlock block, int lineIndex, Throwable thrown) {
     guard.throwIfEngineFault(thrown);
     block.throwIfFailed();
+    if (block.isTriedEmptyText(lineIndex)
+        && thrown instanceof Exception
+        && !ResourceErrors.isResourceError(thrown)) {
+      inputRecordCount--;
+      input.getTally().addSkippedLine(SkipReason.BLANK_ROW);
+      return;
+    }
     Line line = block.getLine(lineIndex);
     UserErrors.skipRecordOrFail(
         context.getBadRecords(), block.getUri(), line.getOffset(), line.toByteArray(), thrown);

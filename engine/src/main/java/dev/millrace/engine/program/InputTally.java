@@ -34,6 +34,11 @@ public final class InputTally {
   private final Set<String> inexactMembers = new TreeSet<>();
   private final Set<String> shadowedMembers = new TreeSet<>();
 
+  /** Appends the input that {@code settings} select, which tells apart a join's two columns. */
+  public static String qualifyColumnName(String name, JobSettings settings) {
+    return InputOption.findSelectedInput(settings).map(input -> name + " of " + input).orElse(name);
+  }
+
   public void addSkippedLine(SkipReason reason) {
     skippedLineCounts.merge(reason, 1L, Long::sum);
   }
@@ -65,6 +70,20 @@ public final class InputTally {
   public void addSpellings(String name, int storedTypeMask, int noncanonicalTypeMask) {
     mergeMask(storedTypeMasks, name, storedTypeMask);
     mergeMask(noncanonicalTypeMasks, name, noncanonicalTypeMask);
+  }
+
+  /** Adds the spellings of the column {@code sourceName} to those of {@code targetName}. */
+  public void copySpellings(String sourceName, String targetName) {
+    if (normalizedNumberColumns.contains(sourceName)) {
+      addNormalizedNumberColumn(targetName);
+    }
+    if (trailingZeroColumns.contains(sourceName)) {
+      addTrailingZeroColumn(targetName);
+    }
+    addSpellings(
+        targetName,
+        storedTypeMasks.getOrDefault(sourceName, 0),
+        noncanonicalTypeMasks.getOrDefault(sourceName, 0));
   }
 
   public Map<String, Integer> getStoredTypeMasks() {

@@ -76,6 +76,7 @@ public record TextLayout(
    * @param isPadded whether spaces around a CSV field are not part of it
    * @param repetition null if the names are also a valid record, and no option decides
    * @param keepsBlankRows whether a row of the header's width without a value is a record
+   * @param triesEmptyText see {@link TextLayout#triesEmptyText}
    * @param keepsEmptyLines whether an empty line is a null in the file's only column
    * @param isDirective whether it is {@code #Fields:}, so that no record starts with {@code #}
    * @param numericColumnIndex a column with numbers in most of the first rows, or -1
@@ -92,6 +93,7 @@ public record TextLayout(
       DecimalSeparator decimalSeparator,
       @Nullable RepeatedHeader repetition,
       boolean keepsBlankRows,
+      boolean triesEmptyText,
       boolean keepsEmptyLines,
       boolean isDirective,
       int numericColumnIndex,
@@ -133,6 +135,11 @@ public record TextLayout(
 
   public boolean isPadded() {
     return header != null && header.isPadded();
+  }
+
+  /** Returns whether the line {@code ""} is a record unless {@code map} throws for it. */
+  public boolean triesEmptyText() {
+    return header != null && header.triesEmptyText();
   }
 
   /** Returns the header's number of columns, or 0. */

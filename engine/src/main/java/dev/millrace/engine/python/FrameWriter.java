@@ -99,6 +99,7 @@ final class FrameWriter {
             + (layout.isCsv() ? "C" : "")
             + (layout.isPadded() ? "P" : "")
             + (layout.allowsAnyCsv() ? "A" : "")
+            + (layout.triesEmptyText() ? "E" : "")
             + " "
             + layout.quoting());
     addPart(Long.toString(chunk.fileOffset()));

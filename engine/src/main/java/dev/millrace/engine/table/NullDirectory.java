@@ -16,6 +16,10 @@ public enum NullDirectory {
   private static final Pattern EARLY_DUCKDB =
       Pattern.compile("DuckDB( version v(0|1\\.[0-4])\\..*)?");
 
+  /** The pattern {@code data_{i}} or {@code data_{uuid}}, and any suffixes. */
+  private static final Pattern DUCKDB_FILE_NAME =
+      Pattern.compile("data_(\\d+|[-\\p{XDigit}]{36})(\\..*)?");
+
   /** Takes the {@code created_by} of a Parquet footer. */
   public static NullDirectory forParquet(@Nullable String writer) {
     return writer != null && EARLY_DUCKDB.matcher(writer).matches() ? NULL : TEXT;
@@ -23,6 +27,6 @@ public enum NullDirectory {
 
   /** The default name of a CSV file shows that DuckDB may have written it, but not the version. */
   public static NullDirectory forCsv(StoragePath file) {
-    return file.getName().startsWith("data_") ? AMBIGUOUS : TEXT;
+    return DUCKDB_FILE_NAME.matcher(file.getName()).matches() ? AMBIGUOUS : TEXT;
   }
 }

@@ -15,7 +15,8 @@ class FileLayout:
 
     delimiters holds the file's, and the default of parse_csv. dialect holds flags, a space and the
     quoting. The flags are H if the header decides the delimiter, C if records were assembled as
-    CSV, P if spaces pad the fields, and A if the job may parse CSV with any delimiter.
+    CSV, P if spaces pad the fields, A if the job may parse CSV with any delimiter, and E if the
+    line "" is a record unless map raises.
     """
 
     def __init__(self, header=None, delimiters="\t,", dialect="A NONE"):
@@ -24,6 +25,7 @@ class FileLayout:
         self.header = header
         self.header_delimiter = delimiter if "H" in flags else None
         self.record_delimiter = delimiter if "C" in flags else None
+        self.tries_empty_text = "E" in flags
         # Fails the task even if the job catches it.
         self.failure = None
         self._is_padded = "P" in flags

@@ -310,7 +310,10 @@ class Task:
         self.output.clear()
 
     def may_skip(self, line):
-        return self.remaining_bad_records or line is BLANK_ROW
+        return self.remaining_bad_records or self.is_blank_row(line)
+
+    def is_blank_row(self, line):
+        return line is BLANK_ROW or (line == b'""' and self.context.layout.tries_empty_text)
 
     def skip_record(self, offset, line, row, error):
         self.check_layout()
@@ -321,14 +324,14 @@ class Task:
             raise TaskFailure(f"map failed in {self.uri.decode()} at offset {offset}") from error
         if isinstance(error, UnwritableRowError):
             error = error.__cause__
-            if line is not BLANK_ROW:
+            if not self.is_blank_row(line):
                 location = f"{self.uri.decode()} at offset {offset}"
                 raise TaskFailure(f"Cannot write a row of the record in {location}") from error
         if isinstance(error, UnsupportedKeyError):
             raise TaskFailure("Cannot shuffle a key") from error
         # A MemoryError may not recur in another attempt.
         is_fatal = isinstance(error, MemoryError) or not self.may_skip(line)
-        if line is BLANK_ROW and not is_fatal:
+        if self.is_blank_row(line) and not is_fatal:
             self.write_frame(b"S", [])
             return
         line = line or repr(row).encode(errors="replace")

@@ -206,6 +206,17 @@ class JobFailuresTest {
     assertCsvRefused(IndirectCsv.class, content);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"ignored,\"first", "ignored, \"first", "ignored,\"a \\\"b\\\"\",\"first"})
+  void unclosedQuoteChangesNoRowOfAJobThatCallsOnlyTextMethods(String line) {
+    for (String fileName : List.of("a.log", "a.csv")) {
+      var tester = new JobTester(IndirectCsv.class).addInputFile(fileName, line + "\nmiddle,1");
+      assertThat(tester.runJob().getRows()).containsExactly("middle");
+      tester.addInputFile(fileName, line.replace("ignored", "parsed") + "\nmiddle,1");
+      assertThatThrownBy(tester::runJob).hasMessageContainingAll("Bad record", "offset 0");
+    }
+  }
+
   private static void assertCsvRefused(Class<? extends MapOnlyJob<?, ?>> job, String content) {
     assertThatThrownBy(
             new JobTester(job).addInputFile("a.log", content).setMaxBadRecords(9)::runJob)

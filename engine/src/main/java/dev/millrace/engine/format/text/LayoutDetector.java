@@ -48,6 +48,11 @@ final class LayoutDetector {
       Pattern.compile("[-+]?\\d[^,;|\\t]*(,\\d{3})*,\\d[^,;|\\t]*");
 
   private static final Pattern QUOTED_WORD = Pattern.compile("\"([\\p{L}\\p{N}_]+)\"");
+  private static final Pattern DIGITS = Pattern.compile("\\d+");
+
+  /** Two adjacent phrases, as in {@code "red""shoes"}, have a letter or a digit after the pair. */
+  private static final Pattern ESCAPED_QUOTE = Pattern.compile("\"(?![\\p{L}\\p{N}])");
+
   private static final Pattern MISSING_VALUE = Pattern.compile("(?i)n/?a|none|-");
   private static final Pattern JSON_START = Pattern.compile("\\s*(\\{|\\[\\s*(\\{|$))");
   private static final Pattern DELIMITING_COMMA = Pattern.compile("(?<!\\d),(?! )|,(?![\\d ])");
@@ -290,6 +295,12 @@ final class LayoutDetector {
         break;
       }
       if (start > firstStart
+          && start == lineStarts.get(1)
+          && isBelowQuotedName(row)
+          && mayNameNumbers(row)) {
+        throw createAmbiguousHeaderError(start);
+      }
+      if (start > firstStart
           && row.countValues() >= 2 * titleWidth
           && !row.values.getFirst().startsWith("# ")
           && !isBelowQuotedName(row)
@@ -325,12 +336,30 @@ final class LayoutDetector {
    * header.
    */
   private boolean isBelowQuotedName(SampleRow row) {
-    Matcher name = QUOTED_WORD.matcher(sample.getLineText(0));
     return row.line[0] != '"'
-        && name.matches()
-        && sample.bytes()[sample.findNextLine(0) - 2] == '"'
-        && (row.getWidth() == 1
-            || (mayOccurUnquoted(row.delimiter) && HeaderPattern.isLowerCaseName(name.group(1))));
+        && findQuotedName()
+            .filter(
+                name ->
+                    row.getWidth() == 1
+                        || (mayOccurUnquoted(row.delimiter) && HeaderPattern.isLowerCaseName(name)))
+            .isPresent();
+  }
+
+  /** Returns whether {@code row} has only names, unlike the values below, and one heads numbers. */
+  private boolean mayNameNumbers(SampleRow row) {
+    List<SampleRow> rows = listRowsOfEqualWidth(row);
+    return hasWidthOfNextRows(row, SAMPLE_ROW_COUNT)
+        && row.values.stream().allMatch(COLUMN_NAME.asMatchPredicate())
+        && new ColumnTypes(List.of(), row, rows).numericColumnIndex >= 0
+        && !resemblesRecord(row, rows);
+  }
+
+  /** Returns the word of a first line that has one in quotes, and ends with an LF alone. */
+  private Optional<String> findQuotedName() {
+    Matcher name = QUOTED_WORD.matcher(sample.getLineText(0));
+    return name.matches() && sample.bytes()[sample.findNextLine(0) - 2] == '"'
+        ? Optional.of(name.group(1))
+        : Optional.empty();
   }
 
   /** Returns whether a value of a single column needs no quotes for {@code delimiter}. */
@@ -366,7 +395,7 @@ final class LayoutDetector {
     var types = new ColumnTypes(options.fields(), header, rows);
     List<SampleRow> titleRows = title.parseRows(0, delimiter, quoting, width, Integer.MAX_VALUE);
     if (!isDirective(start) && options.findValue(InputOption.HEADER_LINE).isEmpty()) {
-      checkTitle(titleRows, start, header, types);
+      checkTitle(titleRows, start, header, rows, types);
       boolean hasExactName =
           options.fields().stream().anyMatch(field -> header.values.contains(field.name()));
       if (width == 1 && !options.isVerbatim() && !hasExactName) {
@@ -404,6 +433,7 @@ final class LayoutDetector {
                 .map(RepeatedHeader::valueOf)
                 .orElse(types.isValidRecord(header.values) ? null : RepeatedHeader.SKIP),
             types.isBlankRowValid(),
+            mayHaveEmptyTextAmongNumbers(header, rows, types),
             types.isEmptyLineNull(),
             isDirective(start),
             types.numericColumnIndex,
@@ -412,6 +442,26 @@ final class LayoutDetector {
         isQuoted && !isCsv && !header.hasQuotedField ? width : 0,
         provesQuoting(rows, width),
         false);
+  }
+
+  /**
+   * Returns whether a job that maps lines reads a column of numbers as Millrace writes it, in which
+   * {@code ""} is a null or an empty text. A writer that quotes numbers too may pad with such rows.
+   */
+  private boolean mayHaveEmptyTextAmongNumbers(
+      SampleRow header, List<SampleRow> rows, ColumnTypes types) {
+    return requestedNames.isEmpty()
+        && header.getWidth() == 1
+        && hasNeedlessQuotes(header)
+        && types.numericColumnIndex >= 0
+        && rows.stream().anyMatch(row -> isNumeric(row) && !row.hasQuotedField);
+  }
+
+  /** Returns whether the only name is quoted without need and ends with an LF, as in an output. */
+  private boolean hasNeedlessQuotes(SampleRow header) {
+    return header.hasQuotedField
+        && !header.values.getFirst().contains(",")
+        && sample.bytes()[header.nextStart - 2] == '"';
   }
 
   /** A job that maps lines may read by index, and so accept every width of the first rows. */
@@ -428,18 +478,34 @@ final class LayoutDetector {
   }
 
   private static boolean provesQuoting(List<SampleRow> rows, int width) {
-    return hasQuotedDelimiter(rows, width) && !hasStrayQuote(rows);
+    return (hasQuotedDelimiter(rows, width) || hasEscapedQuote(rows, width))
+        && !hasStrayQuote(rows);
+  }
+
+  /**
+   * Returns whether a row of one line has a quoted value with a quote, which only writers escape.
+   */
+  private static boolean hasEscapedQuote(List<SampleRow> rows, int width) {
+    return streamWholeLines(rows, width)
+        .filter(row -> row.provesDoubleQuoting)
+        .flatMap(row -> row.values.stream())
+        .anyMatch(ESCAPED_QUOTE.asPredicate());
   }
 
   /** Returns whether a row of one line has {@code width} fields only if quotes are not data. */
   private static boolean hasQuotedDelimiter(List<SampleRow> rows, int width) {
+    return streamWholeLines(rows, width)
+        .anyMatch(
+            row -> Bytes.countByte(row.line, 0, row.line.length, (byte) row.delimiter) >= width);
+  }
+
+  /** Returns the rows of one line that have {@code width} fields. */
+  private static Stream<SampleRow> streamWholeLines(List<SampleRow> rows, int width) {
     return rows.stream()
         .filter(
             row ->
                 row.getWidth() == width
-                    && !Bytes.containsByte(row.line, 0, row.line.length, (byte) '\n'))
-        .anyMatch(
-            row -> Bytes.countByte(row.line, 0, row.line.length, (byte) row.delimiter) >= width);
+                    && !Bytes.containsByte(row.line, 0, row.line.length, (byte) '\n'));
   }
 
   /**
@@ -451,16 +517,17 @@ final class LayoutDetector {
       throws InvalidInputException {
     SampleRow previous = header;
     // Below a name that is quoted without need, as Millrace writes it, "" is an empty text.
-    boolean hasQuotedName =
-        header.hasQuotedField
-            && !header.values.getFirst().contains(",")
-            && sample.bytes()[header.nextStart - 2] == '"';
-    boolean needsBothSigns = HeaderPattern.isLowerCaseName(header.values.getFirst());
+    boolean hasQuotedName = hasNeedlessQuotes(header);
+    boolean hasLowerCaseName = HeaderPattern.isLowerCaseName(header.values.getFirst());
+    boolean needsBothSigns = hasLowerCaseName;
     for (int index = 0; index + 1 < rows.size() && !isNumeric(rows.get(index)); index++) {
       SampleRow row = rows.get(index);
+      boolean isBelowQuotedName = isBelowQuotedName(row);
+      // In a sorted output, a text above numbers starts with no letter.
       if (isText(row)
           && !row.isComment()
-          && !isBelowQuotedName(row)
+          && (!isBelowQuotedName
+              || (!hasLowerCaseName && Character.isLetter(row.values.getFirst().codePointAt(0))))
           && !Arrays.equals(row.line, header.line)) {
         int start = findNextRowStart(previous);
         // Equal gaps before and after a row are double spacing.
@@ -472,14 +539,14 @@ final class LayoutDetector {
         boolean isAboveNumbers =
             laterRows.stream().anyMatch(LayoutDetector::isNumeric)
                 && laterRows.stream().noneMatch(LayoutDetector::isText);
-        if ((followsGap && row.listNames().equals(header.listNames()))
+        if ((followsGap && !isBelowQuotedName && row.listNames().equals(header.listNames()))
             || (requestedNames.isEmpty()
-                && (needsBothSigns
+                && ((needsBothSigns || isBelowQuotedName)
                     ? followsGap && isAboveNumbers
                     : followsGap || isAboveNumbers))) {
           throw createAmbiguousHeaderError(start);
         }
-        needsBothSigns = true;
+        needsBothSigns |= !isBelowQuotedName;
       }
       previous = row;
     }
@@ -502,7 +569,12 @@ final class LayoutDetector {
   }
 
   /** Fails if a line above the header at {@code start} may be a record, or the real header. */
-  private void checkTitle(List<SampleRow> titleRows, int start, SampleRow header, ColumnTypes types)
+  private void checkTitle(
+      List<SampleRow> titleRows,
+      int start,
+      SampleRow header,
+      List<SampleRow> rows,
+      ColumnTypes types)
       throws InvalidInputException {
     // Without names, only numbers below the header or a gap above it tell it from a record.
     // Numbers do not if the name above them starts with a digit, as "2XL" above 42.
@@ -514,7 +586,9 @@ final class LayoutDetector {
       boolean isGap = row.isComment() || row.countValues() == 0 || isSeparatorHint(row);
       boolean mayBeHeader =
           (!isGap && row.nextStart < start && header.values.containsAll(row.values))
-              || (row.nextStart == start && !isGap && (needsGap || mayNameOnlyColumn(row)));
+              || (row.nextStart == start
+                  && !isGap
+                  && (needsGap || mayNameOnlyColumn(row, header, rows)));
       if (mayBeHeader || mayBeRecord(row, types)) {
         throw createAmbiguousHeaderError(start);
       }
@@ -522,10 +596,35 @@ final class LayoutDetector {
   }
 
   /** The values below such a name may hold the delimiters that make them look like a table. */
-  private boolean mayNameOnlyColumn(SampleRow titleRow) {
+  private boolean mayNameOnlyColumn(SampleRow titleRow, SampleRow header, List<SampleRow> rows) {
     return requestedNames.isEmpty()
         && mayOccurUnquoted(titleRow.delimiter)
-        && HeaderPattern.isLowerCaseName(new String(titleRow.line, UTF_8));
+        && titleRow.getWidth() == 1
+        && (HeaderPattern.isLowerCaseName(new String(titleRow.line, UTF_8))
+            || (titleRow.nextStart == sample.findNextLine(0)
+                && (findQuotedName().isPresent()
+                    ? header.line[0] != '"'
+                    : resemblesRecord(header, rows))));
+  }
+
+  /** Returns whether a name equals a value of its column except for digits, as c1 does c2. */
+  private static boolean resemblesRecord(SampleRow header, List<SampleRow> rows) {
+    List<String> names = maskDigits(header);
+    return rows.stream()
+        .filter(
+            row -> row.getWidth() == names.size() && !row.listNames().equals(header.listNames()))
+        .map(LayoutDetector::maskDigits)
+        .anyMatch(
+            values ->
+                IntStream.range(0, names.size())
+                    .anyMatch(
+                        index ->
+                            !names.get(index).isEmpty()
+                                && names.get(index).equals(values.get(index))));
+  }
+
+  private static List<String> maskDigits(SampleRow row) {
+    return row.values.stream().map(value -> DIGITS.matcher(value).replaceAll("0")).toList();
   }
 
   /**

@@ -11,6 +11,7 @@ import dev.millrace.api.internal.DelimitedFields;
 import dev.millrace.api.internal.JsonObject;
 import dev.millrace.api.internal.Utf8;
 import dev.millrace.engine.program.InputChunk;
+import dev.millrace.engine.program.TextLayout;
 import dev.millrace.engine.program.TextLayout.Quoting;
 
 /** Consecutive records of one file, with the positions of their fields in one dialect. */
@@ -77,6 +78,16 @@ public final class LineBlock {
   /** Fails the task if the job has parsed a line in a way that the file's dialect excludes. */
   public void throwIfFailed() {
     file.throwIfFailed();
+  }
+
+  /** See {@link TextLayout#triesEmptyText}. */
+  public boolean triesEmptyText() {
+    return file.layout.triesEmptyText();
+  }
+
+  /** Returns whether the line is a blank row, and no bad record, if {@code map} throws for it. */
+  public boolean isTriedEmptyText(int lineIndex) {
+    return triesEmptyText() && isBlank(lineIndex);
   }
 
   public Line getLine(int lineIndex) {

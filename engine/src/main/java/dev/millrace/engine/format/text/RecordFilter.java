@@ -134,7 +134,9 @@ public final class RecordFilter {
     }
     if (layout.syntax() != Syntax.LINES && isBlank(bytes, start, end, delimiter, layout.isCsv())) {
       int width = 1 + Bytes.countByte(bytes, start, end, (byte) delimiter);
-      boolean isKept = header != null && header.keepsBlankRows() && width == header.names().size();
+      boolean isKept =
+          (header != null && header.keepsBlankRows() && width == header.names().size())
+              || (layout.triesEmptyText() && end - start == 2 && bytes[start] == '"');
       return isKept || (header == null && layout.isCsv()) ? null : SkipReason.BLANK_ROW;
     }
     if (header == null) {

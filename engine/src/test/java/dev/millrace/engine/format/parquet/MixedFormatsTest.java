@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.api.Column;
 import dev.millrace.api.Emitter;
+import dev.millrace.api.GroupBy;
 import dev.millrace.api.JoinMapper;
 import dev.millrace.api.Mapper;
 import dev.millrace.api.Output;
 import dev.millrace.api.Pipeline;
 import dev.millrace.api.Reducer;
+import dev.millrace.api.Text;
 import dev.millrace.engine.testing.JobTester;
 import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
@@ -18,6 +21,7 @@ import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -199,16 +203,124 @@ final class MixedFormatsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "true | True",
+        "123 | 123.0",
+        "TIMESTAMP '2027-01-07 09:00:00' | 2027-01-07 09:00:00"
+      })
+  void otherSpellingInTheOtherInputOfAJoinFailsTheJob(String expression, String cell)
+      throws Exception {
+    JobTester tester = createJoinTester(JoinInputs.class, expression, toCsv(cell));
+    assertThatThrownBy(tester::runPipeline).hasMessageContainingAll("key of the join", "two keys");
+  }
+
+  @Test
+  void equalSpellingInTheOtherInputOfAJoinIsOneKey() throws Exception {
+    JobTester tester = createJoinTester(JoinInputs.class, "true", toCsv("true\nunknown"));
+    assertThat(tester.runPipeline().get("joined").getRows())
+        .containsExactlyInAnyOrder("true", "unknown");
+  }
+
+  record Flag(Optional<Text> state) {}
+
+  record FlagRow(String value, @Column("details") Flag flag) {}
+
+  record OrderedKey(Text flag, String order) {}
+
+  @GroupBy("flag")
+  static class JoinFlags
+      implements JoinMapper<TextRow, FlagRow, OrderedKey, String>, Reducer<OrderedKey, String> {
+    @Override
+    public void mapLeft(TextRow row, Emitter<OrderedKey, String> output) {
+      output.emit(new OrderedKey(Text.of(row.value()), row.value()), row.value());
+    }
+
+    @Override
+    public void mapRight(FlagRow row, Emitter<OrderedKey, String> output) {
+      output.emit(
+          new OrderedKey(row.flag().state().orElse(Text.of("none")), row.value()), row.value());
+    }
+
+    @Override
+    public void reduce(OrderedKey key, Iterable<String> values, Output output) {
+      output.write(String.join("+", values));
+    }
+  }
+
+  static class JoinFlagInputs implements Pipeline {
+    @Override
+    public void define(Graph graph) {
+      graph.addJoin("joined", JoinFlags.class, graph.getInput(), graph.getInput("right")).publish();
+    }
+  }
+
+  @Test
+  void joinComparesOnlyTheColumnsThatSupplyItsGroups() throws Exception {
+    String content = "value,details\nx,{}\nTrue,{\"state\":\"%s\"}\n";
+    JobTester tester = createJoinTester(JoinFlagInputs.class, "true", content.formatted("true"));
+    assertThat(tester.runPipeline().get("joined").getRows())
+        .hasSize(2)
+        .anyMatch(row -> row.endsWith("True+true"));
+    assertThatThrownBy(
+            createJoinTester(JoinFlagInputs.class, "true", content.formatted("yes"))::runPipeline)
+        .hasMessageContainingAll("key.flag of the join", "two keys");
+  }
+
+  static class JoinLowerCase extends JoinTexts {
+    @Override
+    public void mapRight(TextRow row, Emitter<String, Void> output) {
+      output.emit(row.value().toLowerCase(Locale.ROOT), null);
+    }
+  }
+
+  static class JoinLowerCaseInputs implements Pipeline {
+    @Override
+    public void define(Graph graph) {
+      graph
+          .addJoin("joined", JoinLowerCase.class, graph.getInput(), graph.getInput("right"))
+          .publish();
+    }
+  }
+
+  @Test
+  void joinMayNormalizeItsKeyItself() throws Exception {
+    JobTester tester =
+        createJoinTester(JoinLowerCaseInputs.class, "true", toCsv("true\nTrue\ntrue"));
+    assertThat(tester.runPipeline().get("joined").getRows()).containsExactly("true");
+  }
+
+  static class CopyTexts implements Mapper<TextRow, String, TextRow> {
+    @Override
+    public void map(TextRow row, Emitter<String, TextRow> output) {
+      output.emit(row.value(), row);
+    }
+  }
+
+  static class JoinResult implements Pipeline {
+    @Override
+    public void define(Graph graph) {
+      Stage copied = graph.addStage("copied", CopyTexts.class, graph.getInput("right"));
+      graph.addJoin("joined", JoinTexts.class, graph.getInput(), copied).publish();
+    }
+  }
+
   @Test
   @ExpectedFailure(
       bug = "text-of-timestamp-or-boolean-is-second-key",
       message = "to raise a throwable")
-  void otherSpellingInTheOtherInputOfAJoinFailsTheJob() throws Exception {
-    JobTester tester =
-        JobTester.forPipeline(JoinInputs.class)
-            .addInputFile("a.parquet", writeParquet("true"))
-            .addNamedInputFile("right", "b.csv", toCsv("True"));
-    assertThatThrownBy(tester::runPipeline).hasMessageContaining("two keys");
+  void otherSpellingInTheResultOfAnEarlierStageFailsAJoin() throws Exception {
+    assertThatThrownBy(createJoinTester(JoinResult.class, "true", toCsv("True"))::runPipeline)
+        .hasMessageContaining("two keys");
+  }
+
+  private JobTester createJoinTester(
+      Class<? extends Pipeline> pipeline, String leftExpression, String rightCsv) throws Exception {
+    return JobTester.forPipeline(pipeline)
+        .addInputFile("a.parquet", writeParquet(leftExpression))
+        .addNamedInputFile("right", "b.csv", rightCsv);
   }
 
   @Test

@@ -106,6 +106,13 @@ class AmbiguousLinesTest {
   }
 
   @Test
+  void adjacentPhrasesDoNotProveTheQuoting() {
+    String content = "query\tcountry\n\"red\"\"shoes\"\tUS\n\"summer\tUS\ntv 55\"\tUS\n";
+    assertThatThrownBy(createTester(PrintSearches.class, "a.tsv", content)::runJob)
+        .hasMessageContaining("--quoting");
+  }
+
+  @Test
   void quotedDelimiterProvesTheQuotingWithoutAHeader() {
     String content = "1,\"a, b\"\n2,\"Main St\nSpringfield, IL\"\n";
     assertThat(createTester(PrintLines.class, "a", content).runJob().getRows())
@@ -457,7 +464,7 @@ class AmbiguousLinesTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "a.txt | '\"Report\"\nid;cost\nc1;5\nc2;7\n'",
+        "a.txt | '\"Report\"\r\nid;cost\r\nc1;5\r\nc2;7\r\n'",
         "a.txt | '\"sales\"\r\nid;cost\r\nc1;5\r\nc2;7\r\n'",
         "a.tsv | '\"sales\"\n\nid\tcost\nc1\t5\nc2\t7\n'",
         "a.csv | '\"sales\"\nid,cost\nc1,5\nc2,7\n'"
@@ -511,26 +518,111 @@ class AmbiguousLinesTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "empty-text-among-numbers-is-blank-row", message = "Expected size: 3")
   void emptyTextAmongNumbersIsARecordOfAJobThatMapsLines() {
     JobTester tester = createTester(PrintLines.class, "a", "\"key\"\n\"\"\n1\n2\n").enableHeader();
-    assertThat(tester.runJob().getRows()).hasSize(3);
+    assertThat(tester.runJob().getRows()).containsExactly("\"\"", "1", "2");
+  }
+
+  static class PrintNumbers implements Mapper<Line, String, Void> {
+    @Override
+    public void map(Line line, Emitter<String, Void> output) {
+      output.getCounter("lines").increment();
+      output.emit("line", null);
+      output.emit(Long.toString(line.getCsvField(0).parseLong()), null);
+    }
   }
 
   @Test
-  @ExpectedFailure(bug = "own-one-column-output-with-delimiters", message = "Expected size: 4")
-  void capitalizedNameAboveDelimitersLosesNoRecord() {
-    String content = "\"Country\"\nc1|unknown\nc2|5\nc3|7\nc4|9\n";
+  void emptyTextAmongNumbersIsABlankRowIfMapThrows() {
+    JobTester tester = new JobTester(PrintNumbers.class).enableHeader();
+    var result = tester.addInputFile("a", "\"key\"\n\"\"\n1\n \n2\n").runJob();
+    assertThat(result.getRows()).containsExactly("line", "1", "line", "2");
+    assertThat(result.counters()).containsEntry("lines", 2L);
+    assertThatThrownBy(tester.addInputFile("a", "\"key\"\n\"\"\n1\n2\n\" \"\n")::runJob)
+        .hasMessageContainingAll("Bad record", "offset 13");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "key\n\"\"\n1\n2\n",
+        "\"key\"\r\n\"\"\r\n1\r\n2\r\n",
+        "\"key\"\n\"1\"\n\"2\"\n\"\"\n"
+      })
+  void emptyTextAmongNumbersOfAnotherWriterIsABlankRow(String content) {
+    assertThat(createTester(PrintLines.class, "a", content).enableHeader().runJob().getRows())
+        .hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"Country\"\nc1|unknown\nc2|5\nc3|7\nc4|9\n",
+        "\"Report\"\nid;cost\nc1;5\nc2;7\n",
+        "Country\nc1|unknown\nc2|5\nc3|7\nc4|9\n",
+        "Country code\r\nUS;unknown\r\nDE;5\r\nUS;7\r\n"
+      })
+  void capitalizedNameAboveDelimitersLosesNoRecord(String content) {
     JobTester tester = createTester(PrintLines.class, "a", content).enableHeader();
-    assertThat(tester.runJob().getRows()).hasSize(4);
+    assertThatThrownBy(tester::runJob).hasMessageContainingAll("line 2", "--header-line");
+    for (int headerLine : List.of(1, 2)) {
+      tester.setInputOption(InputOption.HEADER_LINE, Integer.toString(headerLine));
+      assertThat(tester.runJob().getRows()).isEqualTo(content.lines().skip(headerLine).toList());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Report\nuser;cost\nuser1;5\nuser2;7\n",
+        "Report\n;site;cost\n;a;5\nc2;b;7\n",
+        "Report\nid;cost\nc1;5\nid;cost\nc2;7\n",
+        "Report\nid;cost\nc1;5\nReport\nid;cost\nc2;7\n",
+        "\"Report\"\n\nid;cost\nc1;5\nc2;7\n",
+        "\"Campaign report\"\nid;cost\nc1;5\nc2;7\n"
+      })
+  void titleAboveNamesUnlikeTheValuesIsSkipped(String content) {
+    assertThat(createTester(PrintLines.class, "a", content).enableHeader().runJob().getRows())
+        .hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"sales\"\n", "\"sales\"\n\n"})
+  void quotedLowerCaseTitleAboveNamesOfNumbersNeedsAnOption(String title) {
+    JobTester tester =
+        createTester(PrintLines.class, "a", title + "id;cost\nc1;5\nc2;7\n").enableHeader();
+    assertThatThrownBy(tester::runJob).hasMessageContaining("--header-line");
+    tester.setInputOption(InputOption.HEADER_LINE, Long.toString(title.lines().count() + 1));
+    assertThat(tester.runJob().getRows()).containsExactly("c1;5", "c2;7");
   }
 
   @Test
-  @ExpectedFailure(bug = "own-one-column-output-with-delimiters", message = "Expected size: 3")
-  void quotedTitleAboveOneColumnIsSkipped() {
+  void quotedTitleAboveOneColumnNeedsAnOption() {
     String content = "\"Report\"\n\ncost\n1\n2\n3\n";
     JobTester tester = createTester(PrintLines.class, "a", content).enableHeader();
-    assertThat(tester.runJob().getRows()).hasSize(3);
+    assertThatThrownBy(tester::runJob).hasMessageContainingAll("line 3", "--header-line");
+    assertThat(tester.setInputOption(InputOption.HEADER_LINE, "3").runJob().getRows())
+        .containsExactly("1", "2", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"Zip\"\n\n(not set)\n10115\n10117\n",
+        "\"Zip\"\n\"\"\nunknown\n10115\n10117\n",
+        "\"zip\"\n\nunknown\n10115\n10117\n"
+      })
+  void placeholderAboveNumbersInOwnOutputIsARecord(String content) {
+    assertThat(createTester(PrintLines.class, "a", content).enableHeader().runJob().getRows())
+        .isEqualTo(content.lines().skip(1).filter(line -> !line.isEmpty()).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Country\nann|unknown\nbob|5\njoe|7\n", "\"Report\"\ncost\n1\n2\n"})
+  @ExpectedFailure(bug = "own-one-column-output-with-delimiters", message = "to raise a throwable")
+  void oneColumnInTheFormOfAnOrdinaryFileNeedsAnOption(String content) {
+    assertThatThrownBy(createTester(PrintLines.class, "a", content).enableHeader()::runJob)
+        .hasMessageContaining("--header-line");
   }
 
   @Test

@@ -130,7 +130,10 @@ class TextContractTest {
 
   @Test
   void tsvIsQuotedIfItsFirstRowsAre() {
-    String content = "query\tcountry\n\"27\"\" screen\"\t\"\"\n\"a\tb\tc\nd\"\t\n";
+    String content = "query\tcountry\n\"27\"\" screen\"\t\"\"\n\"a\tb\nc\"\t\n";
+    assertThat(readRows(PrintSearches.class, "a.tsv", content))
+        .containsExactly("[27\" screen, []]", "[a\tb/c, empty]");
+    content = "query\tcountry\n\"27\"\" screen\"\t\"\"\n\"a\tb\tc\nd\"\t\n";
     assertThat(readRows(PrintSearches.class, "a.tsv", content))
         .containsExactly("[27\" screen, []]", "[a\tb\tc/d, empty]");
     assertThat(readRows(PrintSearches.class, "a.tsv", "query\tcountry\n\"a\" or b\t5\"\n"))
@@ -157,6 +160,21 @@ class TextContractTest {
     String content =
         "query,country\ncountry,US\n\"country\",query\n,\nquery,\"country\"\nQUERY,COUNTRY";
     assertThat(readRows(PrintSearches.class, "a.csv", content))
+        .containsExactly(
+            "[country, [US]]",
+            "[country, [query]]",
+            "[, empty]",
+            "[query, [country]]",
+            "[QUERY, [COUNTRY]]");
+  }
+
+  @Test
+  void headerWithAQuotedFirstNameIsARecordOnlyByOption() {
+    String content =
+        "query,country\ncountry,US\n\"country\",query\n,\n\"query\",country\nQUERY,COUNTRY";
+    JobTester tester = createTester(PrintSearches.class, "a.csv", content).setMaxBadRecords(9);
+    assertThatThrownBy(tester::runJob).hasMessageContainingAll("offset 43", "--repeated-header");
+    assertThat(tester.setInputOption(InputOption.REPEATED_HEADER, "keep").runJob().getRows())
         .containsExactly(
             "[country, [US]]",
             "[country, [query]]",
@@ -527,6 +545,13 @@ class TextContractTest {
         .containsExactly("[a, [NULL]]");
     assertThat(readRows(PrintDocuments.class, "id=NULL/a.json", "{\"@timestamp\":4}"))
         .containsExactly("[empty, 4]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"data_export.csv", "data_2027-01-07.csv", "data_1_final.csv"})
+  void nullDirectoryAboveCsvWithAnotherNameThanDuckDbsIsText(String fileName) {
+    assertThat(readRows(PrintSearches.class, "country=NULL/" + fileName, "query\na"))
+        .containsExactly("[a, [NULL]]");
   }
 
   @Test
