@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repeats a job ID whose job uses a program that it does not ship. */
 class InstalledProgramChangeIT {
@@ -49,6 +51,50 @@ class InstalledProgramChangeIT {
         module, Files.createDirectory(module.resolveSibling("rates")).resolve("__init__.py"));
 
     assertThat(client.runCommand(command).stderr()).contains("no node", "--overwrite");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reattachesOnlyWhileAPackageWithAVersionIsUnchanged(
+      boolean hasMetadata, @TempDir Path directory) throws IOException {
+    Path modules = directory.resolve("modules");
+    Path source = Files.createDirectories(modules.resolve("rates"));
+    Files.writeString(source.resolve("__init__.py"), "from .pricing import RATE, __version__\n");
+    Files.writeString(source.resolve("pricing.py"), "__version__ = '1.0'\nRATE = 2\n");
+    Path metadata = modules.resolve("billing_rates-1.0.dist-info");
+    if (hasMetadata) {
+      Files.writeString(Files.createDirectory(metadata).resolve("RECORD"), "rates/__init__.py,,\n");
+    }
+    String job =
+        """
+        import sys
+        sys.path.append("%s")
+        import rates
+
+        def map(line):
+            yield "c1", rates.RATE
+        """
+            .formatted(modules);
+    List<Object> command =
+        List.of(
+            "run",
+            Files.writeString(directory.resolve("price.py"), job),
+            "--job-id=installed-package-" + hasMetadata,
+            "--reducers=0",
+            "--overwrite",
+            "--input=" + Files.writeString(directory.resolve("input"), "a\n"),
+            "--output=" + directory.resolve("output"));
+    ClusterClient client = SharedCluster.getClient();
+    client.runCommand(command).requireSuccess();
+    assertThat(client.runCommand(command).requireSuccess().stderr()).contains("Reattached");
+
+    Files.writeString(source.resolve("pricing.py"), "__version__ = '1.1'\nRATE = 30\n");
+    if (hasMetadata) {
+      Files.move(metadata, modules.resolve("billing_rates-1.1.dist-info"));
+    }
+
+    client.runCommand(command).requireSuccess();
+    assertThat(SharedCluster.readRows(directory.resolve("output"))).containsExactly("c1\t30");
   }
 
   @Test

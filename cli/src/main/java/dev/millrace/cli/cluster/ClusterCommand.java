@@ -35,7 +35,9 @@ public final class ClusterCommand {
     ClusterDirectory directory = directoryOption.getDirectory();
     directory.requireCluster();
     try (var _ = directory.acquireLock()) {
-      var cluster = new LocalCluster(directory, directory.readSpec());
+      LocalClusterSpec spec = directory.readSpec();
+      directory.requireOriginal(spec);
+      var cluster = new LocalCluster(directory, spec);
       if (delete) {
         cluster.startCoordinatorsForCleanUp();
         cluster.deleteCluster();

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.apache.commons.io.FileUtils;
 
 /**
@@ -112,6 +113,19 @@ record ClusterDirectory(Path path) {
   void requireCluster() {
     if (!exists()) {
       throw new CommandException(ExitCode.USAGE, "there is no cluster in " + path);
+    }
+  }
+
+  /** Refuses a copy of a running cluster's directory, whose PIDs are those of the original. */
+  void requireOriginal(LocalClusterSpec spec) {
+    for (LocalNode node : listNodes(spec, NodeRole.values())) {
+      Optional<Path> original = node.findOriginalDirectory();
+      if (original.isPresent()) {
+        throw new CommandException(
+            ExitCode.USAGE,
+            "%s is a copy of a running cluster's directory: its %s runs in %s. Name the original, or delete the copy with rm"
+                .formatted(path, node.id(), original.get()));
+      }
     }
   }
 

@@ -91,6 +91,7 @@ final class ClusterStartCommand implements Callable<Integer> {
       boolean wasStarted = directory.isStarted();
       LocalClusterSpec previous =
           directory.exists() ? directory.readSpec() : LocalClusterSpec.EMPTY;
+      directory.requireOriginal(previous);
       LocalClusterSpec spec = resolveSpec(previous, wasStarted);
       LocalCluster.stopNodes(
           directory.listNodes(previous, NodeRole.WORKER).stream()

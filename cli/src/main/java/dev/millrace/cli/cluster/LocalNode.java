@@ -54,6 +54,24 @@ record LocalNode(NodeRole role, int index, String id, Path directory) {
                 identity.isPresent() && DetachedProcesses.findIdentity(process).equals(identity));
   }
 
+  /** Returns the directory of the live process, if this node's directory is only a copy of it. */
+  Optional<Path> findOriginalDirectory() {
+    return findProcess()
+        .flatMap(
+            process -> {
+              Path workingDirectory = Path.of("/proc/" + process.pid() + "/cwd");
+              try {
+                // The original is gone if the directory was moved to another file system.
+                return Files.exists(workingDirectory.resolve(getPidFile().getFileName()))
+                        && !Files.isSameFile(workingDirectory, directory)
+                    ? Optional.of(Files.readSymbolicLink(workingDirectory))
+                    : Optional.empty();
+              } catch (IOException _) {
+                return Optional.empty(); // The process has ended.
+              }
+            });
+  }
+
   void forgetProcess() throws IOException {
     Files.deleteIfExists(getPidFile());
     Files.deleteIfExists(getIdentityFile());

@@ -302,6 +302,37 @@ class RepeatedRequestTest {
     assertThat(cluster.runJob(createJob("third", 2)).requestId()).isEqualTo("third");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "PROGRAM_CHANGED, CONFLICT",
+    "PROGRAM_MISSING, CONFLICT",
+    "PROGRAM_UNREACHABLE, UNAVAILABLE",
+    "PROGRAM_UNVERIFIABLE, "
+  })
+  void comparesTheInstalledProgramsOfAnActiveJob(
+      StorageResult.Difference difference, RejectionReason expectedReason) {
+    String version = "/opt/price.sh 00000001";
+    job.outcomeEditor = (_, ended) -> ended.getResultBuilder().addRuntimeVersions(version);
+    cluster.storageDelayMillis =
+        operation -> operation instanceof StorageOperation.AssembleOutput ? 600_000 : 0;
+    cluster.storageOverride =
+        operation ->
+            operation instanceof StorageOperation.CompareJob compare
+                    && compare.earlier().getInstalledProgramsList().contains(version)
+                ? new StorageResult.Compared(difference)
+                : null;
+    cluster.submitJob(job);
+    cluster.runUntil(() -> cluster.getStatus(job).summary().maps().finished() > 0);
+
+    ModelJob repeated = createJob("second", 2);
+    if (expectedReason == null) {
+      assertThat(cluster.submitJob(repeated).requestId()).isEqualTo("first");
+    } else {
+      assertThat(cluster.expectRejection(cluster.buildSubmission(repeated)))
+          .isEqualTo(expectedReason);
+    }
+  }
+
   @Test
   void acceptsARefusedSubmissionThatIsRepeatedAfterTheEarlierRunHasEnded() {
     cluster.submitJob(job);

@@ -13,6 +13,7 @@ class InstalledModules:
 
     def __init__(self):
         self.checked_names = set(sys.modules)
+        self.distribution_packages = set()
         self.versions = []
 
     def record_versions(self):
@@ -20,20 +21,51 @@ class InstalledModules:
         for name in sorted(sys.modules.keys() - self.checked_names):
             self.checked_names.add(name)
             path = _get_attribute(name, "__file__")
-            # A package's version stands for its submodules.
-            is_versioned = "." in name and _get_attribute(name.partition(".")[0], "__version__")
-            if len(self.versions) < _MAX_VERSION_COUNT and not is_versioned and _is_installed(path):
-                try:
-                    with open(path, "rb") as file:
-                        content = file.read()
-                except OSError:  # As for a module in a zip file.
-                    continue
-                # Packages may be patched one host at a time.
-                host = os.uname().nodename + ":" if _is_package_file(path) else ""
-                # The coordinator can compare only the first checksum with the file.
-                version = _get_attribute(name, "__version__").encode()
-                checksums = f"{binascii.crc32(content):08x}{binascii.crc32(version):08x}"
-                self.versions.append(f"{host}{path} {checksums}")
+            if name.partition(".")[0] in self.distribution_packages or not _is_installed(path):
+                continue
+            version = _get_attribute(name, "__version__")
+            # Packages may be patched one host at a time.
+            self._record_file(path, version, is_host_specific=_is_package_file(path))
+            # The installer's list of a package's files stands for its submodules.
+            record_path = version and "." not in name and _find_record_file(name, path, version)
+            if record_path:
+                self.distribution_packages.add(name)
+                self._record_file(record_path, "", is_host_specific=True)
+
+    def _record_file(self, path, version, is_host_specific):
+        content = _read_file(path) if len(self.versions) < _MAX_VERSION_COUNT else None
+        if content is not None:
+            host = os.uname().nodename + ":" if is_host_specific else ""
+            # The coordinator can compare only the first checksum with the file.
+            checksums = f"{binascii.crc32(content):08x}{binascii.crc32(version.encode()):08x}"
+            self.versions.append(f"{host}{path} {checksums}")
+
+
+def _find_record_file(package_name, init_path, version):
+    """Returns the path of the RECORD of the distribution with version that holds the package, or None."""
+    relative_path = package_name + "/__init__.py"
+    if not init_path.endswith("/" + relative_path):
+        return None
+    directory = init_path[: -len(relative_path)]
+    try:
+        names = sorted(os.listdir(directory))
+    except OSError:
+        return None
+    for name in names:
+        if name.endswith(f"-{version}.dist-info"):
+            path = f"{directory}{name}/RECORD"
+            if f"\n{relative_path},".encode() in b"\n" + (_read_file(path) or b""):
+                return path
+    return None
+
+
+def _read_file(path):
+    """Returns None if it cannot be read, as for a module in a zip file."""
+    try:
+        with open(path, "rb") as file:
+            return file.read()
+    except OSError:
+        return None
 
 
 def _get_attribute(module_name, attribute_name):

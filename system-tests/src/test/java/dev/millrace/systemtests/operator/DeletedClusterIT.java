@@ -49,6 +49,22 @@ class DeletedClusterIT {
   }
 
   @Test
+  void doesNotStopTheOriginalOfACopiedDirectory(@TempDir Path directory) throws Exception {
+    try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
+      cluster.startNodes("--workers", 0);
+      Files.createDirectories(directory.resolve("copy/nodes/coordinator-0"));
+      for (String name :
+          List.of("cluster.json", "nodes/coordinator-0/pid", "nodes/coordinator-0/pid-identity")) {
+        Files.copy(cluster.directory().resolve(name), directory.resolve("copy").resolve(name));
+      }
+
+      assertThat(Cli.runCommand("cluster", "stop", "--dir", directory.resolve("copy")).stderr())
+          .contains("is a copy");
+      cluster.runCommand("jobs").requireSuccess();
+    }
+  }
+
+  @Test
   void deletesANamedPipeThatAStoppedTaskHasLeft(@TempDir Path directory) throws Exception {
     Path clusterDirectory = directory.resolve("cluster");
     try (var cluster = new StartedCluster(clusterDirectory)) {

@@ -142,7 +142,11 @@ public final class JobAdmission {
       } else if (planning != null) {
         planning.laterSubmissions().add(() -> routeSubmission(requestId, request));
       } else if (active != null) {
-        JobEnded earlier = JobEnded.newBuilder().setSubmission(active.getSubmission()).build();
+        JobEnded earlier =
+            JobEnded.newBuilder()
+                .setSubmission(active.getSubmission())
+                .addAllInstalledPrograms(active.listInstalledPrograms())
+                .build();
         resubmitJob(requestId, request, earlier, EarlierState.ACTIVE);
       } else if (ended != null) {
         resubmitJob(

@@ -67,28 +67,37 @@ final class ResubmissionPolicy {
   /** Returns the action that follows the comparison with storage, or throws the rejection. */
   Action chooseAction(Difference difference) {
     if (difference == Difference.NONE
-        || (difference == Difference.PROGRAM_UNVERIFIABLE && !isOverwriting())) {
+        || (difference == Difference.PROGRAM_UNVERIFIABLE
+            && (state == EarlierState.ACTIVE || !isOverwriting()))) {
       return Action.REATTACH;
     }
     if (state == EarlierState.ACTIVE && difference == Difference.UNVERIFIABLE) {
       throw createRejection(
           "is running, but the release that accepted it logged no digest of its input; wait for it, or cancel it");
     }
+    if (difference == Difference.PROGRAM_UNREACHABLE
+        && (state == EarlierState.ACTIVE || !isOverwriting())) {
+      throw new RequestRejectedException(
+          RejectionReason.UNAVAILABLE,
+          "Job ID %s %s, but no worker has answered whether the programs that it used without shipping them have changed"
+              .formatted(
+                  request.getJobId(),
+                  state == EarlierState.ACTIVE ? "is running" : "has committed"));
+    }
     if (state == EarlierState.ACTIVE) {
       throw createRejection(
-          "is running, but its "
-              + (difference == Difference.INPUT_CHANGED ? "input" : "output path's target")
+          "is running, but "
+              + switch (difference) {
+                case INPUT_CHANGED -> "its input";
+                case PROGRAM_CHANGED, PROGRAM_MISSING ->
+                    "a script or module that it used without shipping it";
+                default -> "its output path's target";
+              }
               + " has changed since it was submitted; cancel it, and then submit it again");
     }
     if (isOverwriting()
         || (difference == Difference.OUTPUT_DELETED && !request.getRequestId().isEmpty())) {
       return Action.RUN_AGAIN;
-    }
-    if (difference == Difference.PROGRAM_UNREACHABLE) {
-      throw new RequestRejectedException(
-          RejectionReason.UNAVAILABLE,
-          "Job ID %s has committed, but no worker has answered whether the programs that it used without shipping them have changed"
-              .formatted(request.getJobId()));
     }
     if (difference == Difference.OUTPUT_UNREADABLE) {
       throw new RequestRejectedException(

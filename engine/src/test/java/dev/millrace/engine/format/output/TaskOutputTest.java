@@ -440,6 +440,13 @@ final class TaskOutputTest {
   }
 
   @Test
+  void emptyPartitionKeyFailsTheJob() {
+    OutputOptions options = createOptions(OutputFormat.PARQUET, "KEY");
+    assertThatThrownBy(() -> runJob(GenerateEvents.class, 0, options, "a\t1\n\t1"))
+        .hasMessageContainingAll("--partition-by KEY", "empty text");
+  }
+
+  @Test
   void onlyANullGoesToTheDefaultPartition() throws IOException {
     OutputOptions options = createOptions(OutputFormat.PARQUET, "note");
     assertThat(listFiles(runJob(WriteValues.class, 1, options, "null")))
