@@ -13,6 +13,7 @@ import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.testsupport.ExpectedFailure;
+import dev.millrace.worker.disk.LocalFiles;
 import dev.millrace.worker.process.ProcFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -356,6 +357,18 @@ final class ExecutorIsolationTest {
     assertThat(listTemporaryFiles()).hasSize(1);
     worker.restartWorker();
     assertThat(listTemporaryFiles()).isEmpty();
+  }
+
+  @Test
+  void unpacksANativeLibraryAfterTheTemporaryDirectoryWasDeleted() throws Exception {
+    worker.runMap(job, 0, "a");
+    LocalFiles.deleteRecursively(worker.directory.resolve("data/executor-tmp"));
+    DefineJob.Builder builder = worker.createJavaJob(2).setReducerCount(0);
+    builder.getProgramBuilder().putSettings("output.compression", "ZSTD");
+
+    AttemptEnded ended = worker.runMap(worker.defineJob(builder), 0, "a");
+
+    assertThat(ended.hasResult()).as("%s", ended).isTrue();
   }
 
   @Test

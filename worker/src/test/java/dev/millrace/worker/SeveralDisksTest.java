@@ -101,6 +101,17 @@ final class SeveralDisksTest {
   }
 
   @Test
+  void deletesAJobFromAnAbsentDirectoryOnceItReturns() throws Exception {
+    Path detached = Files.move(directory.resolve("data"), directory.resolve("detached"));
+    worker.removeJob(job);
+    await().atMost(Duration.ofMinutes(1)).until(() -> !Files.exists(getPaths("extra").directory()));
+
+    Files.move(detached, directory.resolve("data"));
+
+    await().atMost(Duration.ofMinutes(1)).until(() -> !Files.exists(getPaths("data").directory()));
+  }
+
+  @Test
   void blamesTheDiskForAScriptThatFailsWithIt() throws Exception {
     Path root = directory.resolve("extra");
     DefineJob failing = worker.defineJob(worker.createStreamingJob("exit 1"));

@@ -100,9 +100,10 @@ final class DiskDriver implements Disks {
         disks.runUnlessHung(
             path,
             () -> {
+              boolean hasRoot = Files.exists(disks.getRoot(path));
               disks.deleteRecursively(path);
               unreachablePaths.remove(path);
-              if (Files.notExists(path)) {
+              if (hasRoot && Files.notExists(path)) {
                 return false;
               }
               if (!Files.exists(path)) {

@@ -201,11 +201,19 @@ public final class DataDirectories implements AutoCloseable {
     directories.forEach(DataDirectory::close);
   }
 
+  /** Returns the path of the data directory that holds {@code file}. */
+  public Path getRoot(Path file) {
+    return findDirectory(file).getRoot();
+  }
+
   private DiskQueue findQueue(Path file) {
+    return findDirectory(file).getQueue();
+  }
+
+  private DataDirectory findDirectory(Path file) {
     return directories.stream()
         .filter(directory -> file.startsWith(directory.getRoot()))
         .max(Comparator.comparingInt(directory -> directory.getRoot().getNameCount()))
-        .orElseThrow()
-        .getQueue();
+        .orElseThrow();
   }
 }
