@@ -13,3 +13,12 @@ An expected failure below shows a missed speed or accuracy target or a missing r
 | Verification, 44cec11c; estimates, 0bd40f92 | Three of four shapes of the first and two of the second are **restored**, and the others are **expected failures**. The original required one second attempt in a job. Large tasks now verify a prefix instead, so the test requires either kind in each stage | `VerificationTest.theSampleDelaysNothingWithSmallPartitions`, [`theSampleDelaysNothingAfterAShortWaveOfMaps`](bug-sample-adds-reduce-wave.md); `EndEstimateTest.everyEstimateOfAFirstRunIsCloseToItsEnd`, [`everyEstimateOfAFirstRunWithUnusualReducersIsCloseToItsEnd`](bug-first-run-estimate-inexact.md) |
 | Placement, 9430c5bf and fee2adab | **Expected failures,** with the original assertions | [`HostTest.mapsThatHaveLostAReplicaRunFirst`](bug-placement-ignores-recent-faults.md), `aMapWhoseOnlyReplicaIsBehindASlowLinkRunsOnThatHost`, `aRestartedWorkerHelpsWithALongStageButNotWithItsLastWave` |
 | Prefix verification, which skipped itself under load | **Restored, with the system fixed.** It has no assumption, and also passes with a pause in each run | `PrefixVerifierTest.oneRowThatAgreesByChanceDoesNotVerifyAReducer` |
+
+## Changes since release 0.3.0
+
+A model that had not written these changes compared them with the release.
+
+| Test, and the commit | Verdict | Tests |
+|---|---|---|
+| The deletion of `executor-tmp` under a running worker, 2399e623 | **Narrower, and restored.** The worker now replaces such an executor, so the original's `WORKER_FAULT` no longer occurs, and a missing `ZstdTempFolder` rightly provokes it instead. But no test loaded a native library after the deletion. One now has the original's steps, and requires the first attempt to succeed | `ExecutorIsolationTest.unpacksANativeLibraryAfterTheTemporaryDirectoryWasDeleted`, `failureToUnpackANativeLibraryIsAWorkerFault` |
+| Truncation in the simulation, 2f741433 | **Narrower, and restored.** Corruption had replaced part of the truncations: 12 of 32 damaged stages in 500 seeds were truncated. Truncation has its original condition and rate again, corruption is an additional fault, and the tests require that each occurs. The commit's other change is stricter: a damaged stage excuses a failure only once the restarts are used up | `SimulationTest.invariantsHoldUnderRandomFaults`, `invariantsHoldForPipelines` |

@@ -31,14 +31,14 @@ final class MemoryFileSystem {
       this.content = content;
     }
 
-    /** Truncates the file, or sets a bit of its first byte, depending on its inode. */
-    void damageContent() {
-      if (inode % 2 == 0) {
-        content = new byte[1];
-      } else {
-        content = content.clone();
-        content[0] |= 1;
-      }
+    void truncateContent() {
+      content = new byte[1];
+    }
+
+    /** Sets a bit of the first byte, which leaves the length unchanged. */
+    void corruptContent() {
+      content = content.clone();
+      content[0] |= 1;
     }
 
     Stream<Node> streamTree() {

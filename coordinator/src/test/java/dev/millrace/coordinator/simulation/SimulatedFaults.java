@@ -144,10 +144,15 @@ final class SimulatedFaults {
     if (drawFault(fileDamageRate)) {
       job.checker.damagedTasks.set(taskIndex);
       if (loop.drawBoolean(0.5)) {
-        simulation.files.findNode(file).damageContent();
+        simulation.countEvent("truncated staged files");
+        simulation.files.findNode(file).truncateContent();
       } else {
         simulation.files.deleteNode(file);
       }
+    } else if (drawFault(fileDamageRate / 4)) {
+      job.checker.damagedTasks.set(taskIndex);
+      simulation.countEvent("corrupt staged files");
+      simulation.files.findNode(file).corruptContent();
     }
   }
 

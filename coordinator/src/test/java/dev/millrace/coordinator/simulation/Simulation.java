@@ -179,13 +179,15 @@ final class Simulation {
    * Damages a row file of some pipelines' first stage, which was verified when that stage ended.
    */
   private void damageFinishedStage(StoragePath path, MemoryFileSystem.Node rows) {
-    if (faults.isActive() && rows.inode % 4 == 0) {
-      countEvent("damaged stages");
-      rows.streamTree()
-          .filter(node -> node.content != null)
-          .findFirst()
-          .orElseThrow()
-          .damageContent();
+    if (faults.isActive() && (rows.inode % 4 == 0 || rows.inode % 8 == 1)) {
+      var file = rows.streamTree().filter(node -> node.content != null).findFirst().orElseThrow();
+      if (rows.inode % 4 == 0) {
+        countEvent("truncated stages");
+        file.truncateContent();
+      } else {
+        countEvent("corrupt stages");
+        file.corruptContent();
+      }
       submissions.values().stream()
           .filter(job -> path.toString().startsWith(job.getPlan().getStagingUri()))
           .forEach(

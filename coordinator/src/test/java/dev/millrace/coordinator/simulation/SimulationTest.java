@@ -41,6 +41,8 @@ class SimulationTest {
               "restored outputs",
               "displaced outputs",
               "revocations",
+              "truncated staged files",
+              "corrupt staged files",
               "reads of copied map outputs",
               "power losses",
               "worker crashes");
@@ -105,9 +107,13 @@ class SimulationTest {
 
   @Test
   void invariantsHoldForPipelines() {
-    LongStream.rangeClosed(1, Long.getLong("simulation.seedCount", 500))
-        .parallel()
-        .forEach(seed -> runScenario(Scenario.fromSeed(seed).withPipelines()));
+    Set<String> events =
+        LongStream.rangeClosed(1, Long.getLong("simulation.seedCount", 500))
+            .parallel()
+            .mapToObj(seed -> runScenario(Scenario.fromSeed(seed).withPipelines()))
+            .flatMap(simulation -> simulation.eventCounts.keySet().stream())
+            .collect(Collectors.toSet());
+    assertThat(events).contains("truncated stages", "corrupt stages");
   }
 
   @Test
