@@ -109,7 +109,10 @@ final class Preemptor {
    */
   Placement.@Nullable Match tryPreempt(JobQueue.Entry entry, Placement placement) {
     Job job = entry.job();
-    boolean displacesReducers = mayDisplaceReducers(placement.getStage());
+    Predicate<Assignment> isDisplaceable = selectDisplaceableReducers(placement.getStage());
+    boolean displacesReducers =
+        !job.getFetchingReducers().isEmpty()
+            && isDisplaceable.test(job.getFetchingReducers().getLast().getAssignment());
     if (!displacesReducers && !queue.hasAttemptsBelow(entry.demandRank()) && !isStarved(entry)) {
       return null;
     }
@@ -117,7 +120,7 @@ final class Preemptor {
         other ->
             other.getSequence() < passStartSequence
                 && (other.getJob().equals(job)
-                    ? displacesReducers && other.isFetching()
+                    ? displacesReducers && isDisplaceable.test(other)
                     : mayPreempt(entry, other));
     Function<Worker, Placement.@Nullable Match> probe =
         worker -> tryPreemptOn(worker, placement, isVictim);
@@ -135,6 +138,14 @@ final class Preemptor {
     }
     // That search is bounded, so it can miss the only workers on which the next task may start.
     Task next = requireNonNull(placement.getStage().getPending().getAll().findFirst());
+    if (next.requiresOtherWorker()) {
+      for (Worker worker : cluster.getWorkers()) {
+        match = next.acceptsWorker(worker, cluster) ? probe.apply(worker) : null;
+        if (match != null) {
+          return match;
+        }
+      }
+    }
     return BoundedScan.findFirst(
         displacesReducers
             ? job.sampleWorkers()
@@ -279,23 +290,34 @@ final class Preemptor {
   }
 
   /**
-   * Returns whether a map may take the slot of its job's youngest reducer: if that has fetched for
-   * less time than a map takes, or if few repeated maps run. A displaced group restarts as the
+   * Selects the reducers whose slots a map of their own job may take: any fetching one while few
+   * repeated maps run, and otherwise only one that has fetched briefly. A displaced group restarts as the
    * youngest, so the older groups keep what they have fetched.
    */
-  private boolean mayDisplaceReducers(Stage stage) {
+  private Predicate<Assignment> selectDisplaceableReducers(Stage stage) {
     Job job = stage.getJob();
     if (!stage.isMap() || job.getFetchingReducers().isEmpty()) {
-      return false;
+      return _ -> false;
     }
-    long fetchMillis =
-        job.getFetchingReducers().getLast().getProgress().getStepMillis(clock.getActiveMillis());
     int assignmentCount = stage.getAssignmentCount() + job.getReduces().getAssignmentCount();
-    return fetchMillis < stage.getDurations().getTypicalMillis()
-        || stage.getRunning().stream()
-                .filter(map -> map.getReason() != AttemptReason.FIRST && !map.isStraggling())
-                .count()
-            < Math.max(MIN_DISPLACEMENT_LIMIT, MAX_DISPLACED_SLOT_FRACTION * assignmentCount);
+    long repeatedMapCount =
+        stage.getRunning().stream()
+            .filter(map -> map.getReason() != AttemptReason.FIRST && !map.isStraggling())
+            .count();
+    return repeatedMapCount
+            < Math.max(MIN_DISPLACEMENT_LIMIT, MAX_DISPLACED_SLOT_FRACTION * assignmentCount)
+        ? Assignment::isFetching
+        : this::hasFetchedBriefly;
+  }
+
+  /** Returns whether {@code reducers} has been fetching for less time than a map takes. */
+  private boolean hasFetchedBriefly(Assignment reducers) {
+    long mapMillis = reducers.getJob().getMaps().getDurations().getTypicalMillis();
+    return reducers.listRunningMembers().stream()
+        .anyMatch(
+            member ->
+                member.isFetching()
+                    && member.getProgress().getStepMillis(clock.getActiveMillis()) < mapMillis);
   }
 
   private static boolean isWaitingForMaps(Assignment assignment) {
