@@ -9,6 +9,7 @@ import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.VerifyMode;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -161,6 +162,30 @@ class LastingFaultTest {
     cluster.workers.forEach(worker -> worker.diskCapacityBytes = 1L << 40);
 
     assertThat(cluster.awaitCommit(second).attempts().reruns()).isPositive();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "suspended-job-waits-for-stalled-job", message = "the second job's state")
+  void aSuspendedJobDoesNotWaitForAJobWithoutStorage() {
+    ModelJob second = new ModelJob("second", 16, 1);
+    submitToSmallDisks(job);
+    submitToSmallDisks(second);
+    job.outcomeEditor =
+        job.outcomeEditor.andThen(
+            (_, ended) -> {
+              if (ended.getResult().hasReduce()) {
+                ended.setFailure(
+                    AttemptFailure.newBuilder().setCause(FailureCause.STORAGE_UNAVAILABLE));
+              }
+            });
+    cluster.runUntil(
+        () -> cluster.diagnostics.stream().anyMatch(line -> line.endsWith("second is suspended")));
+
+    cluster.runFor(300_000);
+
+    assertThat(cluster.getStatus(second).summary().state())
+        .as("the second job's state")
+        .isEqualTo(JobState.COMMITTED);
   }
 
   /** The disks hold 20 map outputs in all. */

@@ -16,6 +16,7 @@ import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.VerifyMode;
 import dev.millrace.testsupport.ExpectedFailure;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -289,6 +290,103 @@ class RetryTest {
     }
 
     assertThat(small.awaitCommit(single).attempts().failed()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WORKER_FAULT", "STORAGE_UNAVAILABLE", "PATH_NOT_SHARED"})
+  void theLastAttemptOutlastsATemporaryFaultOfTheHealthyWorker(FailureCause cause) {
+    ModelCluster pair = ModelCluster.withWorkers(2);
+    ModelJob single = createJobThatRunsOnlyOn("worker-0");
+    failOnFirstWorker(single, cause, pair, 60_000);
+
+    pair.runJob(single);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WORKER_FAULT", "STORAGE_UNAVAILABLE", "PATH_NOT_SHARED"})
+  void aLastingFaultOfTheOnlyUntriedWorkerDelaysAFailureOnlyUpToATimeout(FailureCause cause) {
+    ModelCluster pair = ModelCluster.withWorkers(2);
+    ModelJob single = createJobThatRunsOnlyOn("no-worker");
+    failOnFirstWorker(single, cause, pair, 3_600_000);
+    pair.submitJob(single);
+
+    pair.runFor(150_000);
+
+    assertThat(pair.getStatus(single).summary().failure()).startsWith("Map 0 failed 4 times");
+  }
+
+  private static void failOnFirstWorker(
+      ModelJob job, FailureCause cause, ModelCluster cluster, long durationMillis) {
+    long endMillis = cluster.getNowMillis() + durationMillis;
+    job.outcomeEditor =
+        job.outcomeEditor.andThen(
+            (workerId, ended) -> {
+              if (workerId.equals("worker-0") && cluster.getNowMillis() < endMillis) {
+                ended.getFailureBuilder().setCause(cause);
+              }
+            });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"USER_CODE", "STORAGE_REFUSED", "RESOURCE_ERROR"})
+  void aJobLacksAWorkerWhileItsTasksAwaitAnAbsentOne(FailureCause cause) {
+    job.reduceCpuMillis = 3_000;
+    failAttempts(
+        cause, (workerId, id) -> id.getKind() == TaskKind.REDUCE && !workerId.equals("worker-0"));
+    cluster.runFor(8_000);
+    assertThat(cluster.hasJobWithoutWorker()).isFalse();
+
+    cluster.workers.getFirst().killProcess();
+    cluster.runFor(100_000);
+    assertThat(cluster.hasJobWithoutWorker()).isTrue();
+
+    cluster.workers.getFirst().restartProcess(/* keepDisk= */ true);
+    cluster.runFor(100);
+    assertThat(cluster.hasJobWithoutWorker()).isFalse();
+    cluster.awaitCommit(job);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "read-only-worker-keeps-isolated-leader", message = "the job's failure")
+  void refusalsDoNotFailANewJobWhileItsHealthyWorkerIsCutOff() {
+    cluster.workers.getFirst().killProcess();
+    failAttempts(FailureCause.STORAGE_REFUSED, (workerId, _) -> !workerId.equals("worker-0"));
+
+    cluster.runFor(60_000);
+
+    assertThat(cluster.getStatus(job).summary().failure()).as("the job's failure").isNull();
+  }
+
+  @Test
+  void aJobWithoutAResultWaitsForTheMountsOfARestartedWorker() {
+    ModelCluster small = ModelCluster.withWorkers(1);
+    ModelJob single = new ModelJob("single", 1, 0);
+    small.submitJob(single);
+    small.runFor(500);
+    small.workers.getFirst().killProcess();
+    small.runFor(1_000);
+
+    failOnFirstWorker(single, FailureCause.PATH_NOT_SHARED, small, 30_000);
+    small.workers.getFirst().restartProcess(/* keepDisk= */ true);
+
+    small.awaitCommit(single);
+  }
+
+  @Test
+  void aRetryReturnsToItsWorkerIfTheOthersLackStorage() {
+    ModelJob single = new ModelJob("single", 1, 0);
+    single.request.setVerify(VerifyMode.VERIFY_OFF);
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    single.outcomeEditor =
+        (workerId, ended) -> {
+          if (!workerId.equals("worker-0")) {
+            ended.getFailureBuilder().setCause(FailureCause.STORAGE_UNAVAILABLE);
+          } else if (!hasFailed.getAndSet(true)) {
+            ended.getFailureBuilder().setCause(FailureCause.USER_CODE);
+          }
+        };
+
+    assertThat(cluster.runJob(single).summary().elapsedMillis()).isLessThan(30_000);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.millrace.coordinator.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
@@ -41,6 +42,47 @@ class SkippedRecordsTest {
   void recordsThatAllMachinesSkipStaySkipped() {
     submitJob((workerId, _) -> workerId.equals("worker-0") ? 5 : 1);
     assertThat(cluster.awaitCommit(job).counters()).containsEntry("mapped", 12 * 99L);
+  }
+
+  @Test
+  void aConfirmationPreemptsALowerPriorityWhoseYoungestAttemptsAreOnTheFirstHost() {
+    ModelJob backlog = new ModelJob("backlog", 200, 0);
+    backlog.mapCpuMillis = 3_600_000;
+    backlog.request.setPriority(0).setVerify(VerifyMode.VERIFY_OFF);
+    cluster.submitJob(backlog);
+    cluster.runFor(1_000);
+    cluster.addWorkers(1, 2 * BoundedScan.LIMIT);
+    cluster.runFor(1_000);
+
+    submitJob((workerId, _) -> workerId.equals("worker-3") ? 5 : 0);
+
+    assertThat(cluster.awaitCommit(job).counters()).containsEntry("mapped", 12 * 100L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, true", "5, false"})
+  void aConfirmationOnABrokenHostDoesNotSpendTheLastAttempt(int hostCount, boolean failsOver) {
+    ModelCluster hosts = ModelCluster.withWorkers(hostCount);
+    ModelJob single = new ModelJob("single", 1, 0);
+    single.request.setMaxBadRecords(10).setMaxAttempts(2).setVerify(VerifyMode.VERIFY_OFF);
+    single.outcomeEditor =
+        (workerId, ended) -> {
+          if (workerId.equals("worker-0")) {
+            MapResult.Builder map = ended.getResultBuilder().getMapBuilder().setSkippedDigest(1);
+            map.getBadRecordsBuilder().setRecordCount(1);
+          } else {
+            ended.getFailureBuilder().setCause(FailureCause.USER_CODE);
+          }
+        };
+    hosts.submitJob(single);
+    hosts.runFor(20_000);
+    if (failsOver) {
+      hosts.restartCoordinator();
+    }
+
+    hosts.runFor(400_000);
+
+    hosts.awaitCommit(single);
   }
 
   @Test

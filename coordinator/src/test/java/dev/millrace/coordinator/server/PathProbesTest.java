@@ -12,12 +12,14 @@ import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.FileStorage;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -105,6 +107,31 @@ class PathProbesTest {
               () -> {
                 assertThat(faultyStandby.reachesAny(uris)).isFalse();
                 return standby.reachesAny(uris);
+              });
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "read-only-leader-refuses-submissions", message = "the leader reports")
+  void aRefusedSubmissionReportsAReadOnlyMount(@TempDir Path directory) throws IOException {
+    Optional<?> status = new FileStorage().findStatus(StoragePath.of(directory));
+    var readOnlyStorage =
+        (Storage)
+            Proxy.newProxyInstance(
+                Storage.class.getClassLoader(),
+                new Class<?>[] {Storage.class},
+                (_, method, _) -> method.getName().equals("findStatus") ? status : (Object) true);
+    JobPlan plan = JobPlan.newBuilder().setOutputUri(URI).build();
+    var operation =
+        new StorageOperation.CreateStaging(JobKey.getDefaultInstance(), plan, 0, Map.of(), Map.of());
+    try (var leader = new PathProbes(CONFIG, readOnlyStorage)) {
+      await("the leader reports the path")
+          .atMost(Duration.ofSeconds(2))
+          .until(
+              () -> {
+                leader.watchOperation(
+                    operation, () -> new StorageResult.Failed("Read-only file system"));
+                return !leader.listUnreachableUris().isEmpty();
               });
     }
   }

@@ -29,15 +29,19 @@ public final class SkipConfirmations {
     ABANDONED
   }
 
-  /** What has happened to a worker's maps since its last valid result. */
-  private static final class Outage {
+  /** What has happened to a worker's attempts since its last valid result. */
+  static final class Outage {
     private int failureCount;
     private long firstFailureMillis;
     private boolean wasOvertaken;
     private boolean isAbandoned;
     private boolean hasHadLastRetry;
 
-    private void addFailure(long nowMillis) {
+    boolean isAbandoned() {
+      return isAbandoned;
+    }
+
+    void addFailure(long nowMillis) {
       if (failureCount++ == 0) {
         firstFailureMillis = nowMillis;
       }
@@ -117,11 +121,12 @@ public final class SkipConfirmations {
   /**
    * Records a failed attempt, and returns whether it must not count toward its task's limits: a
    * task is charged once for each host that its confirmation awaits, so that it outlasts the wait.
+   * With {@code isLastAttempt}, such a host charges nothing.
    */
-  public boolean tryExcuseFailure(Attempt attempt, Cluster cluster) {
+  public boolean tryExcuseFailure(Attempt attempt, Cluster cluster, boolean isLastAttempt) {
     Task task = attempt.getTask();
     Worker worker = attempt.getWorker();
-    return !failures.add(new Failure(task, worker.getHost().getName()))
+    return (!failures.add(new Failure(task, worker.getHost().getName())) || isLastAttempt)
         && task.needsSkipConfirmation()
         && (rankWorker(task, worker).compareTo(Rank.SAME_WORKER) < 0
             || !acceptsWorker(task, worker, cluster));
@@ -157,7 +162,7 @@ public final class SkipConfirmations {
   }
 
   /** Lists the excluded workers whose lack of the job's paths is likely to be temporary. */
-  private Stream<Worker> streamRecoveringWorkers(Cluster cluster) {
+  Stream<Worker> streamRecoveringWorkers(Cluster cluster) {
     return job.getJobWorkers().stream()
         .filter(JobWorker::isExcluded)
         .map(JobWorker::getWorker)

@@ -413,7 +413,7 @@ public final class TaskGraph {
       task.getJob().getSkipConfirmations().recordFailure(attempt, clock.getActiveMillis());
     }
     if (task.requiresOtherWorker()) {
-      task.getTriedWorkers().countFailure(attempt.getWorker());
+      task.getTriedWorkers().countFailure(attempt.getWorker(), clock.getActiveMillis());
     }
   }
 

@@ -2,6 +2,7 @@ package dev.millrace.coordinator.core.graph;
 
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.SkipConfirmations.Outage;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -13,9 +14,6 @@ import java.util.stream.Stream;
  * waits for one of the job's workers against which there is the least evidence.
  */
 public final class TriedWorkers {
-  /** A worker that fails the task this often, for any reason, is no longer worth waiting for. */
-  private static final int MAX_FAILURE_COUNT = 3;
-
   /** After this many lost attempts, a worker may be in a crash loop under changing IDs. */
   private static final int MAX_LOSS_COUNT = 8;
 
@@ -29,7 +27,7 @@ public final class TriedWorkers {
   private final Job job;
   private final Set<String> hostNames = new HashSet<>();
   private final Set<String> failedWorkerIds = new HashSet<>();
-  private final Map<String, Integer> failureCounts = new HashMap<>();
+  private final Map<String, Outage> outagesByWorkerId = new HashMap<>();
   private int lossCount;
   private boolean suspectsMachine;
   private boolean isLastAttempt;
@@ -57,9 +55,9 @@ public final class TriedWorkers {
     return suspectsMachine;
   }
 
-  /** Counts a failure that may well be temporary. */
-  void countFailure(Worker worker) {
-    failureCounts.merge(worker.getId(), 1, Integer::sum);
+  /** Counts a failure that may well be temporary. Only a lasting series counts against a worker. */
+  void countFailure(Worker worker, long nowMillis) {
+    outagesByWorkerId.computeIfAbsent(worker.getId(), _ -> new Outage()).addFailure(nowMillis);
     lossCount += worker.isConnected() ? 0 : 1;
   }
 
@@ -97,14 +95,16 @@ public final class TriedWorkers {
     }
     Stream<Worker> candidates =
         awaitsAbsentWorkers
-            ? job.streamExpectedWorkers(cluster)
+            ? Stream.concat(
+                job.streamExpectedWorkers(cluster),
+                job.getSkipConfirmations().streamRecoveringWorkers(cluster))
             : cluster.getWorkers().stream().filter(job::canUseWorker);
     return candidates.noneMatch(other -> getEvidence(other).compareTo(evidence) < 0);
   }
 
   private Evidence getEvidence(Worker worker) {
-    if (failedWorkerIds.contains(worker.getId())
-        || failureCounts.getOrDefault(worker.getId(), 0) >= MAX_FAILURE_COUNT) {
+    Outage outage = outagesByWorkerId.get(worker.getId());
+    if (failedWorkerIds.contains(worker.getId()) || (outage != null && outage.isAbandoned())) {
       return Evidence.FAILED;
     }
     return hostNames.contains(worker.getHost().getName()) ? Evidence.SAME_HOST : Evidence.NONE;

@@ -88,6 +88,9 @@ public final class RetryPolicy {
     private final Set<String> refusedWorkerIds = new HashSet<>();
     private String unsharedMessage = "";
 
+    /** A worker that has restarted during the job may still be mounting its file systems. */
+    private boolean hasSeenAbsentWorker;
+
     /** Runs while every worker is known to lack the job's paths. */
     private final Stopwatch unsharedWait = new Stopwatch(clock);
 
@@ -149,7 +152,7 @@ public final class RetryPolicy {
       confirmations.recordHang(attempt, job.getLedger().getRequest().getNoProgressTimeoutMillis());
     }
     if (COUNTED_CAUSES.contains(failure.getCause())
-        && confirmations.tryExcuseFailure(attempt, cluster)) {
+        && confirmations.tryExcuseFailure(attempt, cluster, isOnLastAttempt(attempt.getTask()))) {
       return;
     }
 
@@ -188,6 +191,10 @@ public final class RetryPolicy {
             && attempt.getJobWorker().getConsecutiveFailureCount() >= SUSPECT_STORAGE_FAILURES) {
           cluster.reportFault(attempt.getWorker(), Worker.Fault.LOCAL_FAILURE);
         }
+        // The workers that the task avoids may be the only ones that reach storage.
+        if (!attempt.getTask().getAvoidedWorkers().isEmpty()) {
+          attempt.getTask().avoidWorker(attempt.getWorker());
+        }
         job.recordInfrastructureFailure(failure);
         job.getListener().onStagingUnreachable();
       }
@@ -208,6 +215,8 @@ public final class RetryPolicy {
   /** Fails a job that has excluded every connected worker for some time. */
   public void checkPathsShared(Job job) {
     JobFailures failures = job.getAttachment(failuresKey);
+    failures.hasSeenAbsentWorker |=
+        cluster.getAbsentWorkers().stream().anyMatch(worker -> !worker.isConnected());
     failures.unsharedWait.setRunning(
         job.excludesAllWorkers(cluster)
             && !job.getLedger().isComplete()
@@ -216,6 +225,7 @@ public final class RetryPolicy {
     if (elapsedMillis > UNSHARED_TIMEOUT_MILLIS
         && (elapsedMillis > UNSHARED_AFTER_PROGRESS_TIMEOUT_MILLIS
             || !(job.hasResult()
+                || failures.hasSeenAbsentWorker
                 || job.expectsUsableWorker(cluster)
                 || job.getListener().mayPathsReturn()))
         && Stream.of(job.getMaps(), job.getReduces())

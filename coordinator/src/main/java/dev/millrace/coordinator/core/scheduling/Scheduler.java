@@ -10,6 +10,8 @@ import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.JobListener;
 import dev.millrace.coordinator.core.graph.JobWorker;
 import dev.millrace.coordinator.core.graph.ProgressTracker;
+import dev.millrace.coordinator.core.graph.Stage;
+import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.graph.Timeline;
 import dev.millrace.coordinator.core.recovery.BackupPolicy;
@@ -275,7 +277,11 @@ public final class Scheduler {
     Predicate<Job> lacksWorker =
         job ->
             cluster.getWorkers().stream()
-                .noneMatch(worker -> job.canUseWorker(worker) && !keepsFailing(job, worker));
+                .noneMatch(
+                    worker ->
+                        job.canUseWorker(worker)
+                            && !keepsFailing(job, worker)
+                            && !awaitsOtherWorker(job, worker));
     return clock.getActiveMillis() < MIN_TERM_MILLIS
         ? !jobs.isEmpty() && jobs.stream().allMatch(lacksWorker)
         : jobs.stream().anyMatch(lacksWorker);
@@ -292,6 +298,20 @@ public final class Scheduler {
         && (failure.getCause() == FailureCause.WORKER_FAULT || job.isStorageUnavailable())
         && jobWorker != null
         && jobWorker.getConsecutiveFailureCount() >= MIN_WORKER_FAULT_COUNT;
+  }
+
+  /**
+   * Returns whether {@code job} runs nothing, and its next task refuses {@code worker} after
+   * failures. A confirmation of skipped records does not count, because a takeover discards the
+   * result that it would confirm.
+   */
+  private boolean awaitsOtherWorker(Job job, Worker worker) {
+    Stage stage = job.findRunnableStage();
+    Task next = stage == null ? null : stage.getPending().getAll().findFirst();
+    return next != null
+        && job.getMaps().getRunningCount() + job.getReduces().getRunningCount() == 0
+        && !next.needsSkipConfirmation()
+        && !next.acceptsWorker(worker, cluster);
   }
 
   /** Returns healthy hosts for the replicas of the log, or none if storage is to choose. */
