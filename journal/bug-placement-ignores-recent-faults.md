@@ -6,3 +6,4 @@ Found by a model comparing the tests with those of 0.2.0.
 - **Cause:** The rules were deleted because they gained nothing in the model of the benchmarks.
 - **Status:** Open, as a matter of speed and of exposure to a second fault. No result depends on placement.
 - **Test:** The three expected failures of `HostTest`, restored unchanged.
+- **Cost:** No fix has landed, so none; the delay in production was not measured.

@@ -123,7 +123,8 @@ class PathProbesTest {
                 (_, method, _) -> method.getName().equals("findStatus") ? status : (Object) true);
     JobPlan plan = JobPlan.newBuilder().setOutputUri(URI).build();
     var operation =
-        new StorageOperation.CreateStaging(JobKey.getDefaultInstance(), plan, 0, Map.of(), Map.of());
+        new StorageOperation.CreateStaging(
+            JobKey.getDefaultInstance(), plan, 0, Map.of(), Map.of());
     try (var leader = new PathProbes(CONFIG, readOnlyStorage)) {
       await("the leader reports the path")
           .atMost(Duration.ofSeconds(2))

@@ -291,8 +291,8 @@ final class Preemptor {
 
   /**
    * Selects the reducers whose slots a map of their own job may take: any fetching one while few
-   * repeated maps run, and otherwise only one that has fetched briefly. A displaced group restarts as the
-   * youngest, so the older groups keep what they have fetched.
+   * repeated maps run, and otherwise only one that has fetched briefly. A displaced group restarts
+   * as the youngest, so the older groups keep what they have fetched.
    */
   private Predicate<Assignment> selectDisplaceableReducers(Stage stage) {
     Job job = stage.getJob();
