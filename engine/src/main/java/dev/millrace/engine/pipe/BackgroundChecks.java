@@ -4,7 +4,9 @@ import dev.millrace.engine.pipe.ShellSyntax.Body;
 import dev.millrace.engine.pipe.ShellSyntax.Command;
 import dev.millrace.engine.pipe.ShellSyntax.Job;
 import dev.millrace.engine.pipe.ShellSyntax.Substitution;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -15,9 +17,13 @@ import java.util.regex.Pattern;
  */
 @SuppressWarnings("InlineFormatString") // The constants have their own documentation.
 final class BackgroundChecks {
-  /** Opens two subshells. The trap runs also under {@code set -e}, and replaces no other trap. */
+  /**
+   * Opens two subshells, and restores {@code $?}. The trap runs also under {@code set -e}, and
+   * replaces no other trap. Without the space, a subshell's parenthesis would start arithmetic.
+   */
   private static final String CHECK =
-      "( { trap '{ millrace_record $? %d || :; } 2>/dev/null' EXIT; } 2>/dev/null; ( ";
+      " ( { millrace_status=$?; trap '{ millrace_record $? %d || :; } 2>/dev/null' EXIT;"
+          + " [ \"$millrace_status\" = 0 ] || (exit \"$millrace_status\") && :; } 2>/dev/null; ( ";
 
   /** Follows the ampersand of a job, and lists it for {@code millrace_wait}. */
   private static final String REGISTRATION =
@@ -36,9 +42,13 @@ final class BackgroundChecks {
 
   private static final Pattern REDIRECTED_OUTPUT = Pattern.compile("(?<![2-9>])>(?!\\(|&[3-9])");
 
+  /** These need the shell that has the jobs, or return the status of an earlier test. */
+  private static final String SHELL_CONTROL = "(?s)(wait|jobs|exit|return|false|break|continue)( .*)?";
+
   private final String text;
   private final ShellSyntax syntax;
   private final ShellInsertions insertions = new ShellInsertions();
+  private final Map<String, Integer> checkedCallCountsByName = new HashMap<>();
 
   private BackgroundChecks(String text, ShellSyntax syntax) {
     this.text = text;
@@ -105,20 +115,58 @@ final class BackgroundChecks {
     }
   }
 
-  /** In {@code a || b}, a failure of {@code a} is handled. */
   private void checkStages(Body body) {
+    checkStages(
+        body,
+        syntax.hasPredicate(body.start(), body.end()) && !discardsErrors(body.start(), body.end()));
+  }
+
+  /**
+   * In {@code a || b}, a failure of {@code a} is handled.
+   *
+   * @param checksLastCommand whether a simple command needs its own check, because a test beside it
+   *     would excuse its status 1. Nothing may follow it in its shell, as it moves to a subshell
+   */
+  private void checkStages(Body body, boolean checksLastCommand) {
     List<Command> stages =
         body.lastPipelines().isEmpty() ? List.of() : body.lastPipelines().getLast();
     for (Command stage : stages) {
-      stage.bodies().forEach(this::checkStages);
-      if (stages.size() > 1 && !syntax.isDrainedGroup(stages.getFirst())) {
+      stage.bodies().forEach(inner -> checkStages(inner, checksLastCommand && !isLoop(stage)));
+      checkFunction(stage);
+      if (stages.size() > 1
+          ? !syntax.isDrainedGroup(stages.getFirst())
+          : checksLastCommand && runsProgram(stage)) {
         insertCheck(stage.start(), stage.end());
       }
     }
   }
 
+  /** Checks a function at its last call, unless another mention of its name may handle a failure. */
+  private void checkFunction(Command call) {
+    List<Command> definitions = syntax.listDefinitions(call);
+    if (definitions.size() == 1 && !discardsErrors(call.start(), call.end())) {
+      String name = call.words().getFirst();
+      Pattern mention = Pattern.compile("(?<![\\w./-])" + Pattern.quote(name) + "(?![\\w./-])");
+      int callCount = checkedCallCountsByName.merge(name, 1, Integer::sum);
+      if (callCount + 1 == mention.matcher(text).results().count() && !name.matches(".*[$`].*")) {
+        definitions.getFirst().bodies().forEach(inner -> checkStages(inner, false));
+      }
+    }
+  }
+
+  private boolean isLoop(Command command) {
+    return text.startsWith("for", command.start()) || text.startsWith("select", command.start());
+  }
+
+  private boolean runsProgram(Command command) {
+    return !command.words().isEmpty()
+        && !syntax.hasPredicate(command.start(), command.end())
+        && !syntax.runsCommand(command.start(), command.end(), SHELL_CONTROL);
+  }
+
+  /** The check would replace {@code PIPESTATUS}. */
   private void insertCheck(int start, int end) {
-    if (!discardsErrors(start, end)) {
+    if (!discardsErrors(start, end) && !text.substring(start, end).contains("PIPESTATUS")) {
       insertions.insertPrefix(start, CHECK.formatted(syntax.hasPredicate(start, end) ? 1 : 0));
       insertions.insertText(end, " ) )");
     }

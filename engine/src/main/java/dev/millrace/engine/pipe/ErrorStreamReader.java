@@ -19,6 +19,7 @@ final class ErrorStreamReader {
 
   private static final Pattern EXIT = Pattern.compile(EXIT_MARKER + "(\\d{1,3}) (\\d{1,10})");
   private static final String COUNTER_PREFIX = "reporter:counter:";
+  private static final String STATUS_PREFIX = "reporter:status:";
   private static final String REPORTER_PREFIX = "reporter:";
   private static final int MAX_TAIL_LINES = 20;
   private static final int MAX_TAIL_LINE_LENGTH = 300;
@@ -45,7 +46,7 @@ final class ErrorStreamReader {
   private final Deque<String> tail = new ArrayDeque<>();
   private final StringBuilder logText = new StringBuilder();
 
-  /** The line feeds that have not yet followed counters which another counter interrupted. */
+  /** The line feeds that have not yet followed counters or statuses that shared a line. */
   private long missingLineFeedCount;
 
   /** Whether the previous line was empty, and counted as one of those. */
@@ -82,8 +83,8 @@ final class ErrorStreamReader {
     if (missingLineFeedCount > 0) {
       throw new TaskFailure(
           TaskFailure.Kind.USER_CODE,
-          "Two counters shared a line of stderr, and the first one's line never ended; end each with a"
-              + " line feed, and write it at once");
+          "A counter shared a line of stderr with another counter or a status, and the first one's"
+              + " line never ended; end each with a line feed, and write it at once");
     }
   }
 
@@ -111,10 +112,16 @@ final class ErrorStreamReader {
         return;
       }
       if (!SHELL_TRACE.matcher(prefix).lookingAt() && FINAL_COUNTER.matcher(line).find()) {
-        throw new TaskFailure(
-            TaskFailure.Kind.USER_CODE,
-            "The stderr line \"%.200s\" is malformed: %s must start a line"
-                .formatted(line, COUNTER_PREFIX));
+        if (!prefix.startsWith(STATUS_PREFIX)) {
+          throw new TaskFailure(
+              TaskFailure.Kind.USER_CODE,
+              "The stderr line \"%.200s\" is malformed: %s must start a line"
+                  .formatted(line, COUNTER_PREFIX));
+        }
+        missingLineFeedCount++;
+        handleLine(prefix);
+        handleLine(line.substring(counterStart));
+        return;
       }
     }
     if (line.startsWith(REPORTER_PREFIX)) {

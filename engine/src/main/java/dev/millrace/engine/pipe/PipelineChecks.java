@@ -67,6 +67,8 @@ final class PipelineChecks {
     for (List<Command> stages : body.lastPipelines()) {
       if (stages.size() == 1) {
         hasPipeline |= visitCommand(stages.getFirst());
+        // If the last stage succeeds, "|| true" does not run, and the other statuses stay visible.
+        syntax.listExcusedPredicates(stages.getFirst()).forEach(stage -> encloseStage(stage, true));
       } else if (stages.size() > 1) {
         stages.forEach(this::checkCommand);
         if (!body.equals(syntax.getBody())) {
@@ -80,12 +82,15 @@ final class PipelineChecks {
 
   private void acceptBrokenPipe(Command stage) {
     if (!syntax.isDrainedGroup(stage)) {
-      insertions.insertPrefix(stage.start(), "{ ");
-      insertions.insertText(
-          stage.end(),
-          STAGE_END.formatted(
-              syntax.isDrainedPredicate(stage) ? "[ \"$1\" = 1 ] || [ \"$1\" = 123 ] || " : ""));
+      encloseStage(stage, syntax.isDrainedPredicate(stage));
     }
+  }
+
+  private void encloseStage(Command stage, boolean acceptsNoMatch) {
+    insertions.insertPrefix(stage.start(), "{ ");
+    insertions.insertText(
+        stage.end(),
+        STAGE_END.formatted(acceptsNoMatch ? "[ \"$1\" = 1 ] || [ \"$1\" = 123 ] || " : ""));
   }
 
   /** Returns whether {@code command} can leave a pipeline's statuses in its shell. */

@@ -88,6 +88,7 @@ final class ShellSyntax {
   private final List<Body> returningBodies = new ArrayList<>();
   private final List<Command> drainedGroups = new ArrayList<>();
   private final List<Command> drainedStages = new ArrayList<>();
+  private final Map<Command, List<Command>> predicatesByFallback = new HashMap<>();
   private final List<Integer> testOffsets = new ArrayList<>();
   private final List<Substitution> substitutions = new ArrayList<>();
   private final List<Job> jobs = new ArrayList<>();
@@ -182,6 +183,11 @@ final class ShellSyntax {
     return drainedGroups.contains(stage);
   }
 
+  /** Returns the earlier stages, such as grep, of the pipelines before {@code || fallback}. */
+  List<Command> listExcusedPredicates(Command fallback) {
+    return predicatesByFallback.getOrDefault(fallback, List.of());
+  }
+
   /**
    * Returns whether {@code stage} precedes a drain, and its status 1 is an answer, not an error.
    */
@@ -258,6 +264,14 @@ final class ShellSyntax {
         drainedGroups.add(group);
         drainedStages.addAll(drained);
         stages = List.of(group, stages.getFirst());
+      }
+      if (operator.equals("||") && matchesWords(stages, "true|:")) {
+        predicatesByFallback.put(
+            stages.getFirst(),
+            lastPipelines.stream()
+                .flatMap(pipeline -> pipeline.reversed().stream().skip(1))
+                .filter(stage -> matchesWords(List.of(stage), PREDICATE))
+                .toList());
       }
       if (operator.equals("&&") || matchesWords(stages, "true|:")) {
         lastPipelines.clear();

@@ -243,6 +243,31 @@ class CommandRunnerTest {
     assertThat(context.getCounters().getTotals()).isEqualTo(Map.of("g.n", 1L));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%s | grep y | wc -l || true",
+        "%s | LC_ALL=C grep y | grep -v z | wc -l || :",
+        "set -eux; cd . && %s | grep y | wc -l || true",
+        "if true; then { %s | grep y | wc -l || true; }; fi",
+        "%s | xargs -I{} grep {} /dev/null | wc -l || true"
+      })
+  void orTrueAcceptsAGrepWithoutMatchesButNoCrash(String command) {
+    remainingLineCount = 1;
+    runCommand(command.formatted("cat"));
+    assertThat(output.bytes.toString(UTF_8)).isEqualTo("0\n");
+    assertThat(log.toString(UTF_8)).doesNotContain("millrace", "read -t");
+    assertThatThrownBy(() -> runCommand(command.formatted("sh -c 'exit 1'")))
+        .hasMessageContaining("status 1");
+  }
+
+  @Test
+  void orTrueDoesNotAcceptAnErrorOfGrep() {
+    remainingLineCount = 0;
+    assertThatThrownBy(() -> runCommand("grep -f absent | wc -l || true"))
+        .hasMessageContaining("status 2");
+  }
+
   @Test
   void failureEarlyInAPipelineInsideAConditionalStageFails() {
     assertThatThrownBy(() -> runCommand("if true; then sh -c 'cat; exit 3' | cat; fi | cat"))
@@ -329,12 +354,33 @@ class CommandRunnerTest {
         "cat <(%s & wait)",
         "cat <(: jobs/kill ${!list[@]}; %s | sed '$!N')",
         "for name in a b; do %s | sort >$name & done; wait; cat a b",
-        "set -e; (%s >file & wait) | cat"
+        "set -e; (%s >file & wait) | cat",
+        "if [ -d . ]; then %s; fi >file & wait",
+        "[ -d . ] && %s >file & wait",
+        "sort <(echo x | grep x && %s)",
+        "sort <(grep x /dev/null; %s)",
+        "{ cd .; [[ -f absent ]] || (%s); } & wait",
+        "true | { test -d . && %s; } & wait",
+        "parse() { %s | sort; }; join <(parse a) <(parse b | cat)",
+        "parse() { %s | sort; return; }; run() (parse); for name in a b; do run >$name & done; wait"
       })
   void failureOfASubstitutionOrAwaitedJobFails(String command) {
     remainingLineCount = 0;
     assertThatThrownBy(() -> runCommand(command.formatted("sh -c 'exit 1'")))
         .hasMessageContaining("process substitution or background job");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "parse() { [ -d . ] && %s; }; parse & wait",
+        "cat <(for name in a; do [ -d . ] && %s; done)",
+        "cat <(echo a | while read -r name; do %s | sort; done)",
+        "parse() { %s | sort; }; export -f parse; cat <(parse)"
+      })
+  @ExpectedFailure(bug = "streaming-subshell-failure-ignored", message = "to raise a throwable")
+  void failureInALoopOrFunctionOfASubstitutionOrJobFails(String command) {
+    failureOfASubstitutionOrAwaitedJobFails(command);
   }
 
   @ParameterizedTest
@@ -371,7 +417,31 @@ class CommandRunnerTest {
         "sleep 1000 >/dev/null 2>&1 & (echo 0 & wait)",
         "set -euo pipefail; wc -l < <(grep y | sort)",
         "show() { cat <(echo $1 | cat); }; env -i bash -c \"$(declare -f show); show 0\"",
-        "set -- 0; set -x; cat <(echo $1 | cat)"
+        "set -- 0; set -x; cat <(echo $1 | cat)",
+        "count() { $1 | wc -l; }; count false >/dev/null; cat <(count true)",
+        "count() { $1 | wc -l; }; : <(count true); cat <(count false || true)",
+        "count() { $1 | wc -l; }; export -f count; cat <(count true) >file; bash -c 'count false'",
+        "count() { cat absent | wc -l; }; cat <(count 2>/dev/null)",
+        "count() { local pattern=$1; grep $pattern | wc -l; }; set -eu; cat <(count y)",
+        "count() { true | { wc -l; return 0; }; }; count >file & wait; cat file",
+        "wc -l < <([ -f absent ] && cat absent)",
+        "[ -f absent ] && cat absent & wait; echo 0",
+        "wc -l < <(if [ -d . ]; then grep y; fi)",
+        "wc -l < <(if grep y; then cat; else false; fi)",
+        "check() { if grep y; then return 0; fi; return 1; }; wc -l < <(check)",
+        "wc -l < <({ grep y; status=$?; true; exit $status; })",
+        "wc -l < <([ -d . ] && cat absent 2>/dev/null)",
+        "cat <(count=2; for name in a b; do [ $name ] && count=$((count - 1)) && echo $count >file && cd .; done) && cat file",
+        "cat <(for name in 0 1; do echo $name; [ $name = 0 ] && break; done)",
+        "cat <({ sleep 0.2; echo 0; } & [ -d . ] && wait)",
+        "[ -d . ] && sed s/x/0/ <<<x & wait",
+        "cat <(grep y; echo $(($? - 1)))",
+        "set -e; cat <(false && :; echo $(($? - 1)) | cat)",
+        "false; cat <(echo $(($? - 1)))",
+        "cat <((exit 3) | true; echo $((PIPESTATUS[0] - 3)))",
+        "{ [ -d . ] && (echo 0); } & wait",
+        "first() { yes 0 | head -n 1; }; cat <(first)",
+        "repeat() { yes 0 | cat; }; head -n 1 <(repeat)"
       })
   void substitutionOrJobKeepsItsMeaning(String command) {
     remainingLineCount = 1;
@@ -397,6 +467,33 @@ class CommandRunnerTest {
             + " | "
             + stage.formatted("b"));
     assertThat(context.getCounters().getTotals()).isEqualTo(Map.of("g.a", 20_002L, "g.b", 20_003L));
+  }
+
+  @Test
+  void counterMayShareALineWithTheStatusOfAnotherStage() {
+    remainingLineCount = 20_000;
+    String stage = "awk '{ print \"reporter:%s\" > \"/dev/stderr\"; print }'";
+    runCommand(
+        "printf 'reporter:status:1 rowreporter:counter:g,a,2reporter:counter:g,b,3\\n\\n\\n' >&2; "
+            + String.join(
+                " | ",
+                stage.formatted("counter:g,a,1"),
+                stage.formatted("status:busy"),
+                stage.formatted("counter:g,b,1")));
+    assertThat(context.getCounters().getTotals()).isEqualTo(Map.of("g.a", 20_002L, "g.b", 20_003L));
+  }
+
+  @Test
+  void statusThatQuotesACounterFails() {
+    assertThatThrownBy(() -> runCommand("cat; echo reporter:status:sent reporter:counter:g,n,1 >&2"))
+        .hasMessageContaining("shared a line");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "streaming-counters-interleave", message = "must start a line")
+  void counterMayShareALineWithTheLogTextOfAnotherStage() {
+    runCommand("cat; printf 'skipped a rowreporter:counter:g,a,1\\n\\n' >&2");
+    assertThat(context.getCounters().getTotals()).isEqualTo(Map.of("g.a", 1L));
   }
 
   @Test
