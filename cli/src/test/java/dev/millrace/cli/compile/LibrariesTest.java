@@ -8,10 +8,13 @@ import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -145,6 +148,9 @@ class LibrariesTest {
         "static Object table; void prepare() { if (table == null) table = org.other.Library.addRow(); }",
         "static final java.util.Set<String> NAMES = new java.util.HashSet<>(); void prepare() { if (NAMES.add(\"fees\")) org.other.Library.addRow(); }",
         "enum Database { INSTANCE; Object table; } void prepare() { if (Database.INSTANCE.table == null) Database.INSTANCE.table = org.other.Library.addRow(); }",
+        "static int callCount; void prepare() { if (callCount++ == 0) org.other.Library.addRow(); }",
+        "static long loadTime = -1; void prepare() { if (loadTime < 0) loadTime = org.other.Library.addRow(); }",
+        "static class Guard { static long count; } void prepare() { if (++Guard.count == 1) org.other.Library.addRow(); }",
         "static boolean isDone; void prepare() { if (!isDone) org.other.Library.addRow(); isDone = true; }",
         "static final java.util.Map<String, Long> TABLES = new java.util.HashMap<>();"
             + " void prepare() { TABLES.computeIfAbsent(\"fees\", name -> org.other.Library.addRow()); }"
@@ -165,11 +171,90 @@ class LibrariesTest {
   @ExpectedFailure(bug = "repeated-initializer-doubles-library-state", message = "[1L, 2L, 3L]")
   void initializationUnderACounterDoesNotAddToALibrary() throws Exception {
     repeatedInitializationDoesNotAddToALibrary(
-        "static int callCount; void prepare() { if (callCount++ == 0) org.other.Library.addRow(); }");
+        "static int callCount; int countCall() { return callCount++; }"
+            + " void prepare() { if (countCall() == 0) org.other.Library.addRow(); }");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "count++; if (context == null) return;",
+        "if (++count % 1000 == 0) System.err.println(count);",
+        "if ((count++ & 1023) == 1023) System.err.println(count);",
+        "long id = count++; if (context == null) return;",
+        "count += 2; if (limit > 5) return;"
+      })
+  void librariesAreKeptBesideACounter(String statements) throws Exception {
+    Path library =
+        compileLibrary("package org.other; public class Library { public static long count; }");
+    String members =
+        "static long count; static int limit = 3; public void setUp(JobContext context) { %s }"
+            .formatted(statements);
+    assertThat(runTasks(JOB.formatted(members, "++org.other.Library.count"), library))
+        .containsExactly(1L, 2L, 3L);
   }
 
   @Test
-  void libraryThatHoldsAFileLockIsKept() throws Exception {
+  @ExpectedFailure(bug = "repeated-initializer-doubles-library-state", message = "[1L, 2L, 3L]")
+  void initializationDoesNotAddToALibraryThatHoldsAFileLock() throws Exception {
+    Path library =
+        compileLibrary(
+            """
+            package org.other;
+            public class Library {
+              static Object lock;
+              public static long count;
+              public static Long addRow() throws Exception {
+                if (lock == null) lock = new java.io.FileOutputStream("%s").getChannel().tryLock();
+                return ++count;
+              }
+            }
+            """
+                .formatted(directory.resolve("lock")));
+    String job =
+        JOB.formatted(
+            "static Long table;", "table == null ? table = org.other.Library.addRow() : table");
+    assertThat(runTasks(job, library)).containsExactly(1L, 1L, 1L);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "reloaded-library-keeps-port", message = "Address already in use")
+  void libraryMayListenOnAFixedPort() throws Exception {
+    // The first task chooses the port. The thread keeps its socket reachable.
+    Path library =
+        compileLibrary(
+            """
+            package org.other;
+            import java.net.*;
+            import java.nio.file.*;
+            public class Library {
+              static ServerSocket socket;
+              public static Object startServer() throws Exception {
+                if (socket == null) {
+                  Path portFile = Path.of("%s");
+                  socket = new ServerSocket(Integer.parseInt(Files.readString(portFile)), 1, InetAddress.getLoopbackAddress());
+                  Files.writeString(portFile, "" + socket.getLocalPort());
+                  Runtime.getRuntime().addShutdownHook(new Thread(socket::hashCode));
+                }
+                return socket;
+              }
+            }
+            """
+                .formatted(writeFile("port", "0")));
+    String job =
+        JOB.formatted(
+            "static Object server;", "(server = org.other.Library.startServer()) == null ? 0 : 1");
+    assertThat(runTasks(job, library)).containsExactly(1L, 1L, 1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "static Object file; Object openFile() throws Exception { return file = org.other.Library.openFile(); }",
+        "Object openFile() { return Holder.IS_OPEN; } static class Holder { static final Boolean IS_OPEN;"
+            + " static { try { IS_OPEN = org.other.Library.openFile() != null; } catch (Exception e) { throw new IllegalStateException(e); } } }"
+      })
+  void libraryThatHoldsAFileLockIsKept(String members) throws Exception {
     Path library =
         compileLibrary(
             """
@@ -182,16 +267,37 @@ class LibrariesTest {
             }
             """
                 .formatted(directory.resolve("lock")));
-    String job =
-        JOB.formatted(
-            "static Object file;", "(file = org.other.Library.openFile()) == null ? 0 : 1");
+    String job = JOB.formatted(members, "openFile() == null ? 0 : 1");
     assertThat(runTasks(job, library)).containsExactly(1L, 1L, 1L);
   }
 
   @Test
-  void lazyInitializerSeesWhatItsTaskStoredInALibrary() throws Exception {
+  void libraryWithJniIsKeptAfterALazyInitializer() throws Exception {
     Path library =
-        compileLibrary("package org.other; public class Library { public static long value; }");
+        compileLibrary(
+            "package org.other; public class Library { public static long count; static native void call(); }");
+    String members = "static class Holder { static final long FIRST = org.other.Library.count; }";
+    assertThat(
+            runTasks(JOB.formatted(members, "Holder.FIRST + ++org.other.Library.count"), library))
+        .containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void lazyInitializerSeesWhatItsTaskStoredInALibrary() throws Exception {
+    assertLazyInitializerSeesItsTask("");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "holder-class-reloads-locked-library", message = "[1L, 1L, 1L]")
+  void lazyInitializerSeesWhatItsTaskStoredInALibraryWithJni() throws Exception {
+    assertLazyInitializerSeesItsTask("static native void call();");
+  }
+
+  private void assertLazyInitializerSeesItsTask(String libraryMembers) throws Exception {
+    Path library =
+        compileLibrary(
+            "package org.other; public class Library { public static long value; %s }"
+                .formatted(libraryMembers));
     String members =
         """
         static long readValue() { return org.other.Library.value; }
@@ -200,6 +306,39 @@ class LibrariesTest {
         """;
     assertThat(runTasks(JOB.formatted(members, "Holder.VALUE"), library))
         .containsExactly(1L, 2L, 3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", () -> {}"})
+  void driverOfADiscardedLibraryIsDeregistered(String actionArgument) throws Exception {
+    Path library =
+        compileLibrary(
+            """
+            package org.other;
+            import java.sql.*;
+            public class Library {
+              public static Object registerDriver() throws Exception {
+                Driver driver = (Driver) java.lang.reflect.Proxy.newProxyInstance(
+                    Library.class.getClassLoader(), new Class<?>[] {Driver.class}, (proxy, method, arguments) -> "rates");
+                DriverManager.registerDriver(driver%s);
+                return driver;
+              }
+            }
+            """
+                .formatted(actionArgument));
+    String job =
+        JOB.formatted(
+            "static Object driver;",
+            "(driver = org.other.Library.registerDriver()) == null ? 0 : 1");
+    var log = new StringWriter();
+    DriverManager.setLogWriter(new PrintWriter(log));
+    try {
+      assertThat(runTasks(job, library)).containsExactly(1L, 1L, 1L);
+    } finally {
+      DriverManager.setLogWriter(null);
+    }
+    assertThat(log.toString().lines().filter("DriverManager.deregisterDriver: rates"::equals))
+        .hasSize(3);
   }
 
   @Test
@@ -327,6 +466,29 @@ class LibrariesTest {
           DependencyResolver.resolveJars(List.of("test:rates:1-SNAPSHOT"), directory.resolve("m2"));
       assertThat(jars.getFirst()).hasContent("build " + buildNumber);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"central", "company"})
+  void followsTheChecksumPolicyOfAMirroredRepository(String repositoryId) throws Exception {
+    publishArtifact("rates", "");
+    writeFile("mirror/test/rates/1/rates-1.pom.sha1", "0".repeat(40));
+    String settings =
+        """
+        <settings><mirrors><mirror><id>own</id><mirrorOf>*</mirrorOf><url>%s</url></mirror></mirrors>
+        <profiles><profile><id>own</id><activation><activeByDefault>true</activeByDefault></activation>
+        <repositories><repository><id>%s</id><url>%1$s</url><releases><checksumPolicy>%s</checksumPolicy></releases>
+        </repository></repositories></profile></profiles></settings>
+        """;
+    for (String policy : List.of("fail", "warn")) {
+      writeFile(
+          policy + "/settings.xml",
+          settings.formatted(directory.resolve("mirror").toUri(), repositoryId, policy));
+    }
+    List<String> coordinates = List.of("test:rates:1");
+    assertThatThrownBy(() -> DependencyResolver.resolveJars(coordinates, directory.resolve("fail")))
+        .hasMessageContaining("Checksum validation failed");
+    assertThat(DependencyResolver.resolveJars(coordinates, directory.resolve("warn"))).hasSize(1);
   }
 
   private void publishArtifact(String name, String dependencies) throws IOException {

@@ -2,6 +2,7 @@ package dev.millrace.engine.bytecode;
 
 import static java.lang.constant.ConstantDescs.CD_MethodHandles;
 import static java.lang.constant.ConstantDescs.CD_MethodHandles_Lookup;
+import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_void;
 
@@ -38,7 +39,11 @@ public final class LoaderBoundCalls {
     ClassModel model = ClassFile.of().parse(classFile);
     return InstructionRewriter.refersTo(
             model,
-            member -> loadsNativeLibrary(member) || looksUpDriver(member) || locksFile(member))
+            member ->
+                loadsNativeLibrary(member)
+                    || looksUpDriver(member)
+                    || locksFile(member)
+                    || registersDriver(member))
         ? InstructionRewriter.applyTransform(
             model,
             InstructionRewriter.createTransform(_ -> true, LoaderBoundCalls::rewriteInstruction))
@@ -65,6 +70,19 @@ public final class LoaderBoundCalls {
               .invokestatic(
                   SERVICES, "recordFileLock", MethodTypeDesc.of(CD_void, CD_MethodHandles_Lookup))
               .with(call);
+      case InvokeInstruction call when registersDriver(call.method()) -> {
+        if (call.typeSymbol().parameterCount() == 1) {
+          code.dup();
+        } else {
+          code.dup2().pop(); // A DriverAction follows the driver.
+        }
+        code.invokestatic(CD_MethodHandles, "lookup", MethodTypeDesc.of(CD_MethodHandles_Lookup))
+            .invokestatic(
+                SERVICES,
+                "recordDriver",
+                MethodTypeDesc.of(CD_void, CD_Object, CD_MethodHandles_Lookup))
+            .with(call);
+      }
       default -> code.with(element);
     }
   }
@@ -77,6 +95,11 @@ public final class LoaderBoundCalls {
   private static boolean locksFile(MemberRefEntry member) {
     return (member.name().equalsString("tryLock") || member.name().equalsString("lock"))
         && member.type().stringValue().endsWith(")Ljava/nio/channels/FileLock;");
+  }
+
+  private static boolean registersDriver(MemberRefEntry member) {
+    return member.name().equalsString("registerDriver")
+        && member.owner().name().equalsString("java/sql/DriverManager");
   }
 
   private static boolean looksUpDriver(MemberRefEntry member) {

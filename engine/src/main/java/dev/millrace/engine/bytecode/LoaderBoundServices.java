@@ -7,13 +7,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.Driver;
+import java.sql.DriverManager;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Queue;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,11 @@ public final class LoaderBoundServices {
   /** The names of the services and native libraries that each loader has loaded. */
   private static final Map<ClassLoader, Set<String>> LOADED_NAMES =
       Collections.synchronizedMap(new WeakHashMap<>());
+
+  /** DriverManager lets only a caller that can load a driver's class deregister it. */
+  private record Registration(Object driver, MethodHandles.Lookup caller) {}
+
+  private static final Queue<Registration> REGISTRATIONS = new ConcurrentLinkedQueue<>();
 
   private LoaderBoundServices() {}
 
@@ -82,6 +90,34 @@ public final class LoaderBoundServices {
 
   public static boolean hasLockedFile(ClassLoader loader) {
     return getLoadedNames(loader).contains(FileLock.class.getName());
+  }
+
+  /** Precedes a call that registers {@code driver} with DriverManager. */
+  public static void recordDriver(@Nullable Object driver, MethodHandles.Lookup caller) {
+    if (driver != null) {
+      REGISTRATIONS.add(new Registration(driver, caller));
+    }
+  }
+
+  /** Deregisters the drivers of a discarded loader, which would keep it and its data in memory. */
+  public static void deregisterDrivers(ClassLoader loader) {
+    for (var iterator = REGISTRATIONS.iterator(); iterator.hasNext(); ) {
+      Registration registration = iterator.next();
+      if (loader.equals(registration.driver().getClass().getClassLoader())) {
+        iterator.remove();
+        try {
+          registration
+              .caller()
+              .findStatic(
+                  DriverManager.class,
+                  "deregisterDriver",
+                  MethodType.methodType(void.class, Driver.class))
+              .invoke(registration.driver());
+        } catch (Throwable thrown) {
+          System.err.println("Note: a discarded JDBC driver stays in memory: " + thrown);
+        }
+      }
+    }
   }
 
   private static void callSystem(MethodHandles.Lookup caller, String methodName, String argument)

@@ -9,6 +9,7 @@ import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.LoaderBoundCalls;
 import dev.millrace.engine.bytecode.OwnClasses;
 import dev.millrace.engine.bytecode.RecordEqualsRewriter;
+import dev.millrace.engine.bytecode.StaticGuards;
 import dev.millrace.engine.bytecode.TextCheckRewriter;
 import dev.millrace.engine.collection.OrderRewriter;
 import java.io.IOException;
@@ -82,6 +83,7 @@ final class JobClassPath {
   private final Map<String, Boolean> libraryUseByInitializer = new ConcurrentHashMap<>();
   private final Map<String, Boolean> libraryUseByClass = new ConcurrentHashMap<>();
   private final Map<String, Boolean> selfContainedInitializers = new ConcurrentHashMap<>();
+  private final Map<String, Set<String>> comparedFieldsByClass = new ConcurrentHashMap<>();
   private final List<String> jarNames;
 
   /** The jars that may have been read since they were last polled. */
@@ -162,6 +164,16 @@ final class JobClassPath {
         && libraryUseByClass.computeIfAbsent(
             className,
             name -> InitializerCalls.usesLibraryInAnyMethod(name, ownClasses, this::findClass));
+  }
+
+  /** See {@link StaticGuards#findComparedFields}. */
+  Set<String> findComparedFields(String className) {
+    return comparedFieldsByClass.computeIfAbsent(
+        className,
+        name ->
+            findClass(name.replace('.', '/'))
+                .map(StaticGuards::findComparedFields)
+                .orElse(Set.of()));
   }
 
   boolean hasSelfContainedInitializer(String className) {

@@ -1,5 +1,6 @@
 package dev.millrace.engine.javajob;
 
+import dev.millrace.engine.bytecode.LoaderBoundServices;
 import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobParameters;
@@ -167,7 +168,7 @@ final class ReloadingProgram implements JobProgram {
       } else {
         discardOwnClasses();
       }
-    } else if (!libraryUsers.isEmpty()) {
+    } else if (!libraryUsers.isEmpty() && !libraries.mayHoldExclusiveResource()) {
       reportFirstChange("a library that the initializer of " + libraryUsers.getFirst() + " uses");
       discardAllClasses();
     }
@@ -229,6 +230,7 @@ final class ReloadingProgram implements JobProgram {
     sideFiles.retainLookupTables();
     hasUsedLibraries = false;
     libraries.close();
+    LoaderBoundServices.deregisterDrivers(libraries);
     libraries = new LibraryClassLoader(classPath);
     jobProperties = classPath.copyInitialProperties();
   }

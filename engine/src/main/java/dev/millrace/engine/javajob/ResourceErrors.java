@@ -18,7 +18,7 @@ public final class ResourceErrors {
       Pattern.compile(
           "(No space left on device|Disk quota exceeded|Too many open files( in system)?"
               + "|Input/output error|Read-only file system|Cannot allocate memory"
-              + "|Stale file handle|Resource temporarily unavailable)\\)?\\s*$");
+              + "|Stale file handle|Resource temporarily unavailable|Address already in use)\\)?\\s*$");
 
   private ResourceErrors() {}
 

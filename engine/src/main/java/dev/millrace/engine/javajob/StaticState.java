@@ -79,7 +79,7 @@ final class StaticState {
 
   /**
    * Returns whether new classes may repeat an initialization of a library. Any method can be a lazy
-   * one, whose guard is some static state; only a number is taken for a counter instead.
+   * one, whose guard is some static state; only a number that no condition compares is a counter.
    */
   boolean hasInitializedLibrary() {
     List<String> names =
@@ -88,7 +88,13 @@ final class StaticState {
             .toList();
     return names.stream().anyMatch(classPath::initializerUsesLibrary)
         || (names.stream().anyMatch(classPath::classUsesLibrary)
-            && findChangedField(type -> type != int.class && type != long.class).isPresent());
+            && findChangedField(field -> !isCounter(field, names)).isPresent());
+  }
+
+  private boolean isCounter(Field field, List<String> classNames) {
+    return (field.getType() == int.class || field.getType() == long.class)
+        && classNames.stream()
+            .noneMatch(name -> classPath.findComparedFields(name).contains(field.getName()));
   }
 
   void addClassWithoutInitializer(Class<?> type) {
@@ -150,7 +156,7 @@ final class StaticState {
     return findChangedField(_ -> true);
   }
 
-  private Optional<String> findChangedField(Predicate<Class<?>> typeFilter) {
+  private Optional<String> findChangedField(Predicate<Field> fieldFilter) {
     for (Class<?> type; (type = classesWithoutInitializer.poll()) != null; ) {
       addFields(type, false);
     }
@@ -158,7 +164,7 @@ final class StaticState {
       Field field = entry.getKey();
       String className = field.getDeclaringClass().getName();
       try {
-        if (typeFilter.test(field.getType()) && !entry.getValue().isUnchanged(field.get(null))) {
+        if (fieldFilter.test(field) && !entry.getValue().isUnchanged(field.get(null))) {
           return Optional.of("static field " + className + "." + field.getName());
         }
       } catch (IllegalAccessException | LinkageError _) {

@@ -43,7 +43,8 @@ final class BackgroundChecks {
   private static final Pattern REDIRECTED_OUTPUT = Pattern.compile("(?<![2-9>])>(?!\\(|&[3-9])");
 
   /** These need the shell that has the jobs, or return the status of an earlier test. */
-  private static final String SHELL_CONTROL = "(?s)(wait|jobs|exit|return|false|break|continue)( .*)?";
+  private static final String SHELL_CONTROL =
+      "(?s)(wait|jobs|exit|return|false|break|continue)( .*)?";
 
   private final String text;
   private final ShellSyntax syntax;
@@ -141,7 +142,9 @@ final class BackgroundChecks {
     }
   }
 
-  /** Checks a function at its last call, unless another mention of its name may handle a failure. */
+  /**
+   * Checks a function at its last call, unless another mention of its name may handle a failure.
+   */
   private void checkFunction(Command call) {
     List<Command> definitions = syntax.listDefinitions(call);
     if (definitions.size() == 1 && !discardsErrors(call.start(), call.end())) {

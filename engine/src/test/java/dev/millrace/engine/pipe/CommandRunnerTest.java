@@ -485,7 +485,8 @@ class CommandRunnerTest {
 
   @Test
   void statusThatQuotesACounterFails() {
-    assertThatThrownBy(() -> runCommand("cat; echo reporter:status:sent reporter:counter:g,n,1 >&2"))
+    assertThatThrownBy(
+            () -> runCommand("cat; echo reporter:status:sent reporter:counter:g,n,1 >&2"))
         .hasMessageContaining("shared a line");
   }
 

@@ -1,0 +1,15 @@
+# A reloaded library cannot listen on its fixed port again (partly open)
+
+Raised by a model fixing job programs, and reproduced under `--sequential`. A library opens its server socket once, and the job keeps it in a static field. The second
+split failed, and with `--max-bad-records` the job committed 5 for 20. Release 0.3.0 gives 20.
+
+**Cause.** It came with [the reloading of libraries](bug-repeated-initializer-doubles-library-state.md): the discarded copy still listens. The `BindException` then
+counted as a bad record.
+
+**Fix.** EADDRINUSE is an error of the machine, like ENOSPC, so no record is skipped.
+
+**Test.** `JobFailuresTest.aPortThatIsInUseIsNoBadRecord`.
+
+**Cost.** None.
+
+**Open.** The job fails. An instance field or port 0 avoids that. `LibrariesTest.libraryMayListenOnAFixedPort` is expected to fail.
