@@ -473,17 +473,16 @@ class LibrariesTest {
   void followsTheChecksumPolicyOfAMirroredRepository(String repositoryId) throws Exception {
     publishArtifact("rates", "");
     writeFile("mirror/test/rates/1/rates-1.pom.sha1", "0".repeat(40));
-    String settings =
-        """
+    for (String policy : List.of("fail", "warn")) {
+      writeFile(
+          policy + "/settings.xml",
+          """
         <settings><mirrors><mirror><id>own</id><mirrorOf>*</mirrorOf><url>%s</url></mirror></mirrors>
         <profiles><profile><id>own</id><activation><activeByDefault>true</activeByDefault></activation>
         <repositories><repository><id>%s</id><url>%1$s</url><releases><checksumPolicy>%s</checksumPolicy></releases>
         </repository></repositories></profile></profiles></settings>
-        """;
-    for (String policy : List.of("fail", "warn")) {
-      writeFile(
-          policy + "/settings.xml",
-          settings.formatted(directory.resolve("mirror").toUri(), repositoryId, policy));
+        """
+              .formatted(directory.resolve("mirror").toUri(), repositoryId, policy));
     }
     List<String> coordinates = List.of("test:rates:1");
     assertThatThrownBy(() -> DependencyResolver.resolveJars(coordinates, directory.resolve("fail")))

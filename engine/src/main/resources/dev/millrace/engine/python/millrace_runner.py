@@ -48,6 +48,7 @@ PROBE_BYTES = 16 << 10  # These two are as in BadRecords.java.
 PROBE_INTERVAL_SECONDS = 0.01
 START_MARKER_FILE = os.path.join(RUNTIME_DIRECTORY, "started")
 RESOURCE_ERRNOS = (  # As in ResourceErrors.java.
+    errno.EADDRINUSE,
     errno.EAGAIN,
     errno.EDQUOT,
     errno.EIO,

@@ -28,6 +28,8 @@ import dev.millrace.engine.testing.JobTester;
 import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -518,6 +520,21 @@ class JobFailuresTest {
   void aFullDiskIsNoBadRecord() {
     var tester = new JobTester(WritesToAFullDevice.class).setMaxBadRecords(9).addLines("write");
     assertThatThrownBy(tester::runJob).hasMessageContainingAll("map failed in", "No space left");
+  }
+
+  static class ListensOnAUsedPort implements SumJob<Text, Long> {
+    @Override
+    public void map(Line line, Emitter<Text, Long> output) throws IOException {
+      try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        new ServerSocket(socket.getLocalPort(), 1, socket.getInetAddress()).close();
+      }
+    }
+  }
+
+  @Test
+  void aPortThatIsInUseIsNoBadRecord() {
+    var tester = new JobTester(ListensOnAUsedPort.class).setMaxBadRecords(9).addLines("a");
+    assertThatThrownBy(tester::runJob).hasMessageContainingAll("map failed in", "already in use");
   }
 
   @Test
