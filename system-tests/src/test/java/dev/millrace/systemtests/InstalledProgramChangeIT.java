@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.millrace.systemtests.client.Cli;
 import dev.millrace.systemtests.client.ClusterClient;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -95,6 +96,41 @@ class InstalledProgramChangeIT {
 
     client.runCommand(command).requireSuccess();
     assertThat(SharedCluster.readRows(directory.resolve("output"))).containsExactly("c1\t30");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "shadowed-installed-module-reattaches", message = "rows after the rerun")
+  void runsAgainIfANewModulePrecedesTheImportedOne(@TempDir Path directory) throws IOException {
+    Path overrides = Files.createDirectory(directory.resolve("overrides"));
+    Path modules = Files.createDirectory(directory.resolve("modules"));
+    Files.writeString(modules.resolve("rates.py"), "RATE = 2\n");
+    String job =
+        """
+        import sys
+        sys.path += ["%s", "%s"]
+        import rates
+
+        def map(line):
+            yield "c1", rates.RATE
+        """
+            .formatted(overrides, modules);
+    List<Object> command =
+        List.of(
+            "run",
+            Files.writeString(directory.resolve("price.py"), job),
+            "--job-id=shadowed-module",
+            "--reducers=0",
+            "--overwrite",
+            "--input=" + Files.writeString(directory.resolve("input"), "a\n"),
+            "--output=" + directory.resolve("output"));
+    SharedCluster.getClient().runCommand(command).requireSuccess();
+
+    Files.writeString(overrides.resolve("rates.py"), "RATE = 3\n");
+    SharedCluster.getClient().runCommand(command).requireSuccess();
+
+    assertThat(SharedCluster.readRows(directory.resolve("output")))
+        .as("rows after the rerun")
+        .containsExactly("c1\t3");
   }
 
   @Test

@@ -14,6 +14,7 @@ class InstalledModules:
     def __init__(self):
         self.checked_names = set(sys.modules)
         self.distribution_packages = set()
+        self.import_roots = set()
         self.versions = []
 
     def record_versions(self):
@@ -26,11 +27,27 @@ class InstalledModules:
             version = _get_attribute(name, "__version__")
             # Packages may be patched one host at a time.
             self._record_file(path, version, is_host_specific=_is_package_file(path))
+            if not _is_package_file(path):
+                self._record_path_files(name, path)
             # The installer's list of a package's files stands for its submodules.
             record_path = version and "." not in name and _find_record_file(name, path, version)
             if record_path:
                 self.distribution_packages.add(name)
                 self._record_file(record_path, "", is_host_specific=True)
+
+    def _record_path_files(self, module_name, path):
+        """Adds the files of an editable install that lead to the module, and may later lead elsewhere."""
+        depth = module_name.count(".") + (2 if path.endswith("/__init__.py") else 1)
+        root = path.rsplit("/", depth)[0]
+        if root in self.import_roots:
+            return
+        self.import_roots.add(root)
+        for directory in sys.path:
+            if type(directory) is str and _is_package_file(directory) and _is_installed(directory + "/"):
+                for name in _list_names(directory):
+                    is_path_file = name.endswith(".pth") or name.startswith("__editable__")
+                    if is_path_file and os.fsencode(root) in (_read_file(f"{directory}/{name}") or b""):
+                        self._record_file(f"{directory}/{name}", "", is_host_specific=True)
 
     def _record_file(self, path, version, is_host_specific):
         content = _read_file(path) if len(self.versions) < _MAX_VERSION_COUNT else None
@@ -47,16 +64,19 @@ def _find_record_file(package_name, init_path, version):
     if not init_path.endswith("/" + relative_path):
         return None
     directory = init_path[: -len(relative_path)]
-    try:
-        names = sorted(os.listdir(directory))
-    except OSError:
-        return None
-    for name in names:
+    for name in _list_names(directory):
         if name.endswith(f"-{version}.dist-info"):
             path = f"{directory}{name}/RECORD"
             if f"\n{relative_path},".encode() in b"\n" + (_read_file(path) or b""):
                 return path
     return None
+
+
+def _list_names(directory):
+    try:
+        return sorted(os.listdir(directory))
+    except OSError:
+        return []
 
 
 def _read_file(path):
