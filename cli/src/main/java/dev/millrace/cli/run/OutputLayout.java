@@ -74,12 +74,15 @@ final class OutputLayout {
   }
 
   /** Returns {@code job}, with the settings of a backfill if its output is a partition. */
-  static JobDefinition prepareJob(JobDefinition job) throws IOException {
+  static JobDefinition prepareJob(JobDefinition job, boolean isSequential) throws IOException {
     try {
       var layout = new OutputLayout(job);
       JobDefinition prepared = layout.addBackfill();
       layout.checkRows(PipelineGraph.fromSettings(prepared.program().settings()));
-      if (!Backfill.getPartition(prepared.program().settings()).isEmpty()) {
+      // A cluster's client may be unable to reach HDFS, and would wait for Hadoop's retries.
+      if (!Backfill.getPartition(prepared.program().settings()).isEmpty()
+          && (isSequential
+              || StoragePath.parse(requireNonNullElse(job.outputUri(), "/")).isLocal())) {
         layout.checkTableFormat();
       }
       return prepared;

@@ -28,7 +28,8 @@ public final class RunCommand implements Callable<Integer> {
       return sequential.runOrSubmitJob(
           () ->
               OutputLayout.prepareJob(
-                  submission.applyPathRules(program.defineJob(data, workDirectory.getPath()))),
+                  submission.applyPathRules(program.defineJob(data, workDirectory.getPath())),
+                  sequential.isSequential()),
           submission);
     }
   }

@@ -113,6 +113,10 @@ public final class SequentialOptions {
     }
   }
 
+  public boolean isSequential() {
+    return sequential;
+  }
+
   /** Returns false for a sample or a replay. */
   public boolean commitsOutput() {
     return sampleRecordCount == null && replayLocation == null && !debug;
