@@ -48,6 +48,12 @@ final class LayoutDetector {
       Pattern.compile("[-+]?\\d[^,;|\\t]*(,\\d{3})*,\\d[^,;|\\t]*");
 
   private static final Pattern QUOTED_WORD = Pattern.compile("\"([\\p{L}\\p{N}_]+)\"");
+  private static final Pattern WORDS = Pattern.compile("\\p{L}\\D*");
+
+  /** Millrace quotes the value of an only column for these characters, or for outer spaces. */
+  private static final Pattern NEEDLESS_QUOTES =
+      Pattern.compile("\"(?! )[^,;|\\t\"\\r\\n]+(?<! )\"");
+
   private static final Pattern DIGITS = Pattern.compile("\\d+");
 
   /** Two adjacent phrases, as in {@code "red""shoes"}, have a letter or a digit after the pair. */
@@ -337,12 +343,8 @@ final class LayoutDetector {
    */
   private boolean isBelowQuotedName(SampleRow row) {
     return row.line[0] != '"'
-        && findQuotedName()
-            .filter(
-                name ->
-                    row.getWidth() == 1
-                        || (mayOccurUnquoted(row.delimiter) && HeaderPattern.isLowerCaseName(name)))
-            .isPresent();
+        && mayOccurUnquoted(row.delimiter)
+        && findQuotedName().filter(HeaderPattern::isLowerCaseName).isPresent();
   }
 
   /** Returns whether {@code row} has only names, unlike the values below, and one heads numbers. */
@@ -520,14 +522,18 @@ final class LayoutDetector {
     boolean hasQuotedName = hasNeedlessQuotes(header);
     boolean hasLowerCaseName = HeaderPattern.isLowerCaseName(header.values.getFirst());
     boolean needsBothSigns = hasLowerCaseName;
+    boolean quotesAllTexts =
+        rows.stream()
+            .anyMatch(row -> NEEDLESS_QUOTES.matcher(new String(row.line, UTF_8)).matches());
     for (int index = 0; index + 1 < rows.size() && !isNumeric(rows.get(index)); index++) {
       SampleRow row = rows.get(index);
-      boolean isBelowQuotedName = isBelowQuotedName(row);
-      // In a sorted output, a text above numbers starts with no letter.
+      // A writer that quotes a title without need also quotes the header and the other texts.
+      boolean isOwnSpelling = hasQuotedName && !(row.hasQuotedField && quotesAllTexts);
+      // In a sorted output, a text above numbers starts with no letter. An ID has digits.
       if (isText(row)
           && !row.isComment()
-          && (!isBelowQuotedName
-              || (!hasLowerCaseName && Character.isLetter(row.values.getFirst().codePointAt(0))))
+          && (!isOwnSpelling
+              || (!hasLowerCaseName && WORDS.matcher(row.values.getFirst()).matches()))
           && !Arrays.equals(row.line, header.line)) {
         int start = findNextRowStart(previous);
         // Equal gaps before and after a row are double spacing.
@@ -539,14 +545,14 @@ final class LayoutDetector {
         boolean isAboveNumbers =
             laterRows.stream().anyMatch(LayoutDetector::isNumeric)
                 && laterRows.stream().noneMatch(LayoutDetector::isText);
-        if ((followsGap && !isBelowQuotedName && row.listNames().equals(header.listNames()))
+        if ((followsGap && !isOwnSpelling && row.listNames().equals(header.listNames()))
             || (requestedNames.isEmpty()
-                && ((needsBothSigns || isBelowQuotedName)
+                && ((needsBothSigns || isOwnSpelling)
                     ? followsGap && isAboveNumbers
                     : followsGap || isAboveNumbers))) {
           throw createAmbiguousHeaderError(start);
         }
-        needsBothSigns |= !isBelowQuotedName;
+        needsBothSigns |= !isOwnSpelling;
       }
       previous = row;
     }

@@ -610,7 +610,12 @@ class AmbiguousLinesTest {
       strings = {
         "\"Zip\"\n\n(not set)\n10115\n10117\n",
         "\"Zip\"\n\"\"\nunknown\n10115\n10117\n",
-        "\"zip\"\n\nunknown\n10115\n10117\n"
+        "\"zip\"\n\nunknown\n10115\n10117\n",
+        "\"Campaign\"\n\nc1\n7\n7\n",
+        "\"Campaign ID\"\n\nc1\n7\n7\n",
+        "\"Campaign ID\"\nnone yet\n7\n7\n",
+        "\"Campaign ID\"\n\nsummer\nwinter\n",
+        "\"Name\"\n\"\"\n\"https://b.org/a|b\"\n/\n"
       })
   void placeholderAboveNumbersInOwnOutputIsARecord(String content) {
     assertThat(createTester(PrintLines.class, "a", content).enableHeader().runJob().getRows())
@@ -762,6 +767,9 @@ class AmbiguousLinesTest {
         "Report\n\ncity\nParis\nRome\n",
         "Report\n\"\"\ncity\nParis\nRome\n",
         "# Report\n# January\ncity\nParis\nRome\n",
+        "\"Report\"\n\n\"city\"\n\"Paris\"\n\"Rome\"\n",
+        "\"Daily report\"\n\"\"\n\"city, country\"\n\"Paris\"\n\"Rome\"\n",
+        "\"Sales, January\"\n\ncity\nParis\nRome\n",
         "Report\ncost\n1\n2\n"
       })
   void titleAboveOneTextColumnNeedsAnOption(String content) {
