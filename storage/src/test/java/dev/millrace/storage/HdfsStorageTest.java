@@ -22,6 +22,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PrivilegedExceptionAction;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -114,6 +115,21 @@ class HdfsStorageTest extends StorageContract {
             .isExactlyInstanceOf(StorageUnavailableException.class);
       }
     }
+  }
+
+  @Test
+  void tellsItsOwnOverflowOfAQuotaFromAFullDirectoryWithoutOpenStreams() throws IOException {
+    setQuota(Long.MAX_VALUE, 12 << 20);
+    assertThatThrownBy(() -> writeFile("first/large", "x".repeat(16 << 20)))
+        .isInstanceOfSatisfying(
+            StorageOverflowException.class,
+            e -> assertThat(e.getDirectoryBytes()).isGreaterThan(6 << 20));
+
+    // The failed write has abandoned a block, so a finished file with replication 3 fills the quota.
+    storage.deleteRecursively(root.resolve("first/large"));
+    writeFile("first/finished", "x".repeat(4 << 20));
+    assertThatThrownBy(() -> writeFile("second/small", "x"))
+        .isExactlyInstanceOf(StorageUnavailableException.class);
   }
 
   @Test
@@ -382,6 +398,41 @@ class HdfsStorageTest extends StorageContract {
         .extracting(InputFile::path)
         .containsExactly(expected);
     assertThat(sequentialPaths).hasSizeLessThan(directoryCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*/*.tsv", "**/x.tsv"})
+  void prefetchesALimitedNumberOfFilesThatAGlobDoesNotMatch(String glob) throws IOException {
+    ConcurrentCalls.runForEachIndex(
+        root, 100, index -> storage.createDirectory(root.resolve("day-" + index)));
+    StoragePath expected = writeFile("day-99/x.tsv", "x");
+    List<LocatedStatus> otherFiles =
+        Collections.nCopies(10_000, storage.listLocated(writeFile("other", "")).getFirst());
+    Thread caller = Thread.currentThread();
+    Set<StoragePath> sequentialPaths = new HashSet<>();
+    var recorder =
+        (Storage)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Storage.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("listLocated")
+                      && arguments[0] instanceof StoragePath path
+                      && path.getName().startsWith("day-")) {
+                    if (Thread.currentThread().equals(caller)) {
+                      sequentialPaths.add(path);
+                    }
+                    return Stream.concat(storage.listLocated(path).stream(), otherFiles.stream())
+                        .toList();
+                  }
+                  return method.invoke(storage, arguments);
+                });
+
+    assertThat(InputManifest.pinInputs(recorder, List.of(root.resolve(glob))).files())
+        .extracting(InputFile::path)
+        .containsExactly(expected);
+    // Ten listings reach the limit, and 64 more may be in progress.
+    assertThat(sequentialPaths).hasSizeGreaterThanOrEqualTo(100 - 10 - 64);
   }
 
   @Test
