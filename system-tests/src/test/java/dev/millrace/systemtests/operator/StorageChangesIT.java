@@ -11,6 +11,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.junit.jupiter.api.Test;
@@ -116,7 +117,8 @@ class StorageChangesIT {
 
   @Test
   void missingColumnOnHdfsFailsBeforeAnyFileIsMappedAndCommitsNothing() throws Exception {
-    checkMissingColumnOnHdfs("--priority=5", "--verify=sample");
+    // At priority 9 the client does not check HDFS files, so each task checks its own.
+    checkMissingColumnOnHdfs(Map.of(List.of(), "", List.of("--priority=9"), "a*"));
   }
 
   @Test
@@ -125,10 +127,11 @@ class StorageChangesIT {
       message = "exit code of a job with a missing column")
   void missingColumnOnHdfsFailsBeforeAnyFileIsMappedAtTopPriority() throws Exception {
     // A submitted job may map other files first, but only its submission is deterministic.
-    checkMissingColumnOnHdfs("--priority=9", "--detach");
+    checkMissingColumnOnHdfs(Map.of(List.of("--priority=9", "--detach"), ""));
   }
 
-  private void checkMissingColumnOnHdfs(String priorityOption, String otherOption)
+  /** {@code sitePatterns} gives, for the options of each job, the sites that it may map. */
+  private void checkMissingColumnOnHdfs(Map<List<String>, String> sitePatterns)
       throws Exception {
     Path mappedSites = directory.resolve("mapped-sites");
     Path job =
@@ -154,12 +157,12 @@ class StorageChangesIT {
               hdfs.create(content.contains("cost") ? "/input/a.csv" : "/input/b.csv", false)) {
             file.write(content.getBytes(UTF_8));
           }
+          for (var options : sitePatterns.entrySet()) {
           Files.writeString(mappedSites, "");
           CommandResult result =
               cluster.runCommand(
                   "run",
-                  priorityOption,
-                  otherOption,
+                  options.getKey(),
                   job,
                   "--reducers=0",
                   "--max-bad-records=9",
@@ -172,7 +175,8 @@ class StorageChangesIT {
               .isEqualTo(1);
           assertThat(result.stderr()).contains("b.csv", "no column cost");
           assertThat(hdfs.exists("/output")).isFalse();
-          assertThat(Files.readString(mappedSites)).isEmpty();
+          assertThat(Files.readString(mappedSites)).matches(options.getValue());
+          }
         }
       }
     }
