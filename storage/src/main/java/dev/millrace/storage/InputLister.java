@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Expands the inputs of one job into a manifest. */
 final class InputLister {
-  /** Globs stop prefetching after this many files that they do not match, about 60 MB. */
-  private static final int MAX_UNMATCHED_FILE_COUNT = 100_000;
-
   /** The search of a directory, by its canonical path, for the remaining components of a glob. */
   private record Search(StoragePath directory, List<String> patterns) {}
 
@@ -53,7 +50,6 @@ final class InputLister {
   private final Map<StoragePath, Optional<FileStatus>> prefetchedStatuses =
       new ConcurrentHashMap<>();
   private final AtomicLong prefetchedEntryCount = new AtomicLong();
-  private final AtomicLong unmatchedFileCount = new AtomicLong();
 
   InputLister(
       Storage storage,
@@ -481,11 +477,7 @@ final class InputLister {
     if (prefetchStatus(base).filter(FileStatus::isDirectory).isEmpty()) {
       return List.of();
     }
-    if (unmatchedFileCount.get() < MAX_UNMATCHED_FILE_COUNT
-        && !prefetchedListings.containsKey(base)) {
-      prefetchListing(base);
-      unmatchedFileCount.addAndGet(countUnmatchedFiles(base, search.patterns().getLast()));
-    }
+    prefetchListing(base);
     if (remaining.isEmpty()) {
       return List.of();
     }
@@ -502,14 +494,6 @@ final class InputLister {
         .filter(child -> matcher.test(child.getName()))
         .map(child -> new Search(child, remaining))
         .toList();
-  }
-
-  private long countUnmatchedFiles(StoragePath directory, String pattern) throws StorageException {
-    Predicate<String> matcher = Glob.compileName(pattern.equals(Glob.ANY_DEPTH) ? "*" : pattern);
-    return prefetchedListings.getOrDefault(directory, List.of()).stream()
-        .map(LocatedStatus::status)
-        .filter(status -> !status.isDirectory() && !matcher.test(status.path().getName()))
-        .count();
   }
 
   private Optional<FileStatus> prefetchStatus(StoragePath path) throws StorageException {

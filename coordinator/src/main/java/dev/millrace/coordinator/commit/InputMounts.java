@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.commit;
 
+import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.InputManifest;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
@@ -10,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Tells input files whose file system is not mounted from deleted ones. */
 final class InputMounts {
@@ -35,17 +38,29 @@ final class InputMounts {
     return findMountPoints(directories);
   }
 
+  /** Records the mount points of the local files, and the directories that are mounted there. */
+  static void addMounts(JobPlan.Builder plan, Storage storage, InputManifest manifest)
+      throws StorageException {
+    for (String mountPoint : listMountPoints(storage, manifest)) {
+      plan.addInputMountPoints(mountPoint)
+          .addInputMountFileIds(storage.getStatus(StoragePath.parse(mountPoint)).fileId());
+    }
+  }
+
   /** Runs {@code reader}, and turns its failure into an outage while a mount point is bare. */
-  static <T> T runIfMounted(Storage storage, List<String> mountPoints, InputReader<T> reader)
+  static <T> T runIfMounted(Storage storage, JobPlan plan, InputReader<T> reader)
       throws StorageException {
     try {
       return reader.readInput();
     } catch (StorageException e) {
-      if (e instanceof StorageUnavailableException || mountPoints.isEmpty()) {
+      if (e instanceof StorageUnavailableException || plan.getInputMountPointsCount() == 0) {
         throw e;
       }
-      for (String mountPoint : mountPoints) {
-        if (isBare(storage, StoragePath.parse(mountPoint))) {
+      for (int index = 0; index < plan.getInputMountPointsCount(); index++) {
+        String mountPoint = plan.getInputMountPoints(index);
+        String fileId =
+            index < plan.getInputMountFileIdsCount() ? plan.getInputMountFileIds(index) : "";
+        if (isBare(storage, StoragePath.parse(mountPoint), fileId)) {
           throw new StorageUnavailableException(
               "The coordinator lacks the input's mount at %s. If that file system is lost, cancel the job"
                   .formatted(mountPoint),
@@ -57,11 +72,18 @@ final class InputMounts {
   }
 
   /**
-   * A directory with entries is not bare, because this machine may hold the files without a mount.
+   * This machine may hold the files without a mount, as their NFS server does. Its directory then
+   * has entries, and {@code mountedFileId} unless that is "".
    */
-  private static boolean isBare(Storage storage, StoragePath mountPoint) throws StorageException {
-    return !findMountPoints(List.of(mountPoint)).contains(mountPoint.path())
-        && (!storage.exists(mountPoint) || storage.listDirectory(mountPoint).isEmpty());
+  private static boolean isBare(Storage storage, StoragePath mountPoint, String mountedFileId)
+      throws StorageException {
+    if (findMountPoints(List.of(mountPoint)).contains(mountPoint.path())) {
+      return false;
+    }
+    Optional<String> fileId = storage.findStatus(mountPoint).map(FileStatus::fileId);
+    return fileId.isEmpty()
+        || (!mountedFileId.isEmpty() && !mountedFileId.equals(fileId.get()))
+        || storage.listDirectory(mountPoint).isEmpty();
   }
 
   private static List<String> findMountPoints(List<StoragePath> paths) throws StorageException {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import dev.millrace.coordinator.core.event.StorageResult.Difference;
 import dev.millrace.protocol.log.JobEnded;
+import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.ProgramChecksums;
 import dev.millrace.protocol.message.ProgramQuery;
@@ -94,7 +95,7 @@ record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
       // An active job waits for its input's mount. That of an ended job may be gone for good.
       InputMounts.runIfMounted(
           storage,
-          job.getCommitted() ? List.of() : job.getSubmission().getPlan().getInputMountPointsList(),
+          job.getCommitted() ? JobPlan.getDefaultInstance() : job.getSubmission().getPlan(),
           () -> pinUnchangedInputs(request, inputDigest));
     } catch (InputDifferenceException _) {
       return Difference.INPUT_CHANGED;

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 record RestartPlanner(Storage storage, StorageOperation.PlanRestart operation, ListingScope scope) {
   JobPlan planRestart() throws StorageException {
     return InputMounts.runIfMounted(
-        storage, operation.plan().getInputMountPointsList(), this::buildPlan);
+        storage, operation.plan(), this::buildPlan);
   }
 
   private JobPlan buildPlan() throws StorageException {

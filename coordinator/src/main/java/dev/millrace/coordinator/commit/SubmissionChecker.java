@@ -144,7 +144,7 @@ final class SubmissionChecker {
   /** Checks that the coordinator still sees the pinned files of a split. */
   StorageResult verifyInput(StorageOperation.VerifyInput operation) throws StorageException {
     return InputMounts.runIfMounted(
-        storage, operation.mountPoints(), () -> verifyRanges(operation.ranges()));
+        storage, operation.plan(), () -> verifyRanges(operation.ranges()));
   }
 
   private StorageResult verifyRanges(List<InputRange> ranges) throws StorageException {
@@ -169,12 +169,12 @@ final class SubmissionChecker {
         JobPlanner.planTasks(operation.request(), manifest)
             .setOutputUri(output.toString())
             .setOutputMount(outputMount)
-            .addAllInputMountPoints(InputMounts.listMountPoints(storage, manifest))
             .setMarkerDirectoryUri(
                 PendingMarker.chooseDirectoryUri(stateStorage, stateDirectory, output, outputMount))
             .setSkippedInputCount(manifest.skippedPaths().size())
             .setInputDigest(JobComparator.computeDigest(manifest))
             .setOverwrite(operation.request().getOverwrite());
+    InputMounts.addMounts(plan, storage, manifest);
     manifest.skippedPaths().stream()
         .limit(MAX_REPORTED_SKIPPED_PATHS)
         .forEach(path -> plan.addSkippedInputUris(path.toString()));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.millrace.coordinator.core.event.StorageResult.Difference;
 import dev.millrace.protocol.log.JobEnded;
+import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.storage.InputChangedException;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
@@ -82,11 +83,45 @@ class InputMountsTest {
     assertThat(comparator.findDifference(_ -> List.of())).isEqualTo(Difference.INPUT_CHANGED);
   }
 
+  @Test
+  void mountPointWithEntriesIsBareUnlessItIsTheDirectoryThatWasMounted() throws IOException {
+    Path mountPoint = Files.createDirectory(directory.resolve("volume"));
+    Files.createFile(mountPoint.resolve("other"));
+    JobPlan.Builder plan = JobPlan.newBuilder().addInputMountPoints(mountPoint.toString());
+
+    plan.addInputMountFileIds(readInode(directory));
+    assertThatThrownBy(() -> verifyAbsentFile(plan.build()))
+        .isInstanceOf(StorageUnavailableException.class);
+
+    plan.setInputMountFileIds(0, readInode(mountPoint));
+    assertThatThrownBy(() -> verifyAbsentFile(plan.build()))
+        .isInstanceOf(InputChangedException.class);
+  }
+
+  @Test
+  void recordsTheInodeOfTheMountedDirectory() throws IOException {
+    var file = new InputFile(StoragePath.parse("/proc/version"), "1", 0, 0);
+    JobPlan.Builder plan = JobPlan.newBuilder();
+
+    InputMounts.addMounts(plan, storage, new InputManifest(List.of(file), List.of(), Map.of()));
+
+    assertThat(plan.getInputMountPointsList()).containsExactly("/proc");
+    assertThat(plan.getInputMountFileIdsList()).containsExactly(readInode(Path.of("/proc")));
+  }
+
+  private static String readInode(Path path) throws IOException {
+    return Files.getAttribute(path, "unix:ino").toString();
+  }
+
   private void verifyAbsentFile(Path mountPoint) throws StorageException {
-    var file = new InputFile(StoragePath.of(mountPoint.resolve("absent")), "1", 0, 0);
+    verifyAbsentFile(JobPlan.newBuilder().addInputMountPoints(mountPoint.toString()).build());
+  }
+
+  private void verifyAbsentFile(JobPlan plan) throws StorageException {
+    var file = new InputFile(StoragePath.parse(plan.getInputMountPoints(0) + "/absent"), "1", 0, 0);
     InputMounts.runIfMounted(
         storage,
-        List.of(mountPoint.toString()),
+        plan,
         () -> {
           file.verifyUnchanged(storage);
           return file;

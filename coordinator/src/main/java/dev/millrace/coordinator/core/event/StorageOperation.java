@@ -51,7 +51,7 @@ public sealed interface StorageOperation {
    * Checks input files against the manifest, and writes nothing. Ends as Done if they are
    * unchanged. It may run beside the job's other operations.
    */
-  record VerifyInput(JobKey job, List<InputRange> ranges, List<String> mountPoints)
+  record VerifyInput(JobKey job, List<InputRange> ranges, JobPlan plan)
       implements StorageOperation {}
 
   /**

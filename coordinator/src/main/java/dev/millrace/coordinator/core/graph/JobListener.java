@@ -27,7 +27,7 @@ public interface JobListener {
 
   /**
    * Returns whether workers without the job's paths may merely be mounting them, because it was
-   * recovered, has finished a stage or has outlasted an outage.
+   * recovered, has finished a stage or has outlasted an outage, or they lack an input on a mount.
    */
   boolean mayPathsReturn();
 

@@ -65,6 +65,10 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
   private boolean ended;
   private boolean isFromOtherBuild;
   private boolean isVerifyingStages;
+
+  /** Whether a worker has not found an input that the leader reaches through a mount. */
+  private boolean mayLackInputMount;
+
   private @Nullable JobRestart restart;
 
   /** The first failure that waits until storage has shown that the job has not committed. */
@@ -264,11 +268,12 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
 
   @Override
   public void onInputMismatch(int mapIndex) {
+    mayLackInputMount = ledger.getPlan().getInputMountPointsCount() > 0;
     verifier.verifyInput(
         new StorageOperation.VerifyInput(
             ledger.getKey(),
             ledger.getPlan().getSplits(mapIndex).getRangesList(),
-            ledger.getPlan().getInputMountPointsList()),
+            ledger.getPlan()),
         () -> !ended && !ledger.isComplete(),
         this::onUnreadableInput);
   }
@@ -285,7 +290,7 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
 
   @Override
   public boolean mayPathsReturn() {
-    return verifier.wasInterrupted() || pipeline.hasFinishedStages();
+    return verifier.wasInterrupted() || pipeline.hasFinishedStages() || mayLackInputMount;
   }
 
   private void verifyStaging() {

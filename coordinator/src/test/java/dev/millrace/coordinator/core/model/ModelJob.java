@@ -46,6 +46,7 @@ public final class ModelJob {
   /** Unless this is set, a task shows no progress until it ends, as with one long record. */
   public boolean reportsProgress = true;
 
+  public List<String> inputMountPoints = List.of();
   public boolean deterministic = true;
   public boolean deterministicOutput = true;
 
@@ -103,6 +104,7 @@ public final class ModelJob {
         JobPlan.newBuilder()
             .setOverwrite(request.getOverwrite())
             .setReducerCount(reducerCount)
+            .addAllInputMountPoints(inputMountPoints)
             .setOutputUri(request.getOutputUri());
     for (int index = 0; index < mapCount; index++) {
       PlannedSplit.Builder split =
