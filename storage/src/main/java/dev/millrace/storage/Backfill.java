@@ -49,9 +49,13 @@ public final class Backfill {
   /** A day without rows may hold only such a file. */
   private static final Pattern DESCRIPTION_FILE = Pattern.compile("(?i)manifest|schema|readme");
 
-  /** The files of Spark, pyarrow, DuckDB and Hive. Others may lie beside a table's partitions. */
+  /**
+   * The files of Spark, Dask, DuckDB, Hive, pyarrow, Trino and Impala. Others may lie beside a
+   * table's partitions.
+   */
   private static final Pattern TABLE_FILE =
-      Pattern.compile("part-([mr]-)?\\d.*|data_\\d+\\..*|\\d{6}_\\d+.*");
+      Pattern.compile("part-([mr]-)?\\d.*|part\\.\\d+\\..*|data_\\d{1,3}\\..*|\\d{6}_\\d+.*|\\p{XDigit}{32}-\\d+\\..*"
+              + "|\\d{8}_\\d{6}_\\d{5}_.*|[-\\p{XDigit}]+_\\d+_data\\.\\d+\\..*");
 
   private static final int MAX_LISTING_COUNT = 256;
 
@@ -211,8 +215,11 @@ public final class Backfill {
                   .formatted(output, sibling));
         }
       }
-      if (isBackfilled(path.getName(), settings) && !storage.exists(path)) {
-        checkSiblings(storage, path, siblings.isEmpty());
+      // An empty ancestor confirms nothing, because a failed job may have left it.
+      if (isBackfilled(path.getName(), settings)
+          && !storage.exists(output)
+          && !mayHoldRows(storage, path, /* countsStaging= */ true)) {
+        checkSiblings(storage, path, siblings);
         IncompleteNames.checkNewPartition(storage, path, siblings);
       }
     }
@@ -258,9 +265,13 @@ public final class Backfill {
   }
 
   /** Throws if the new {@code partition} has siblings that are not partitioned by its column. */
-  private static void checkSiblings(Storage storage, StoragePath partition, boolean isFirst)
+  private static void checkSiblings(Storage storage, StoragePath partition, List<StoragePath> siblings)
       throws StorageUnavailableException {
     String column = normalizeColumn(partition.getName().split("=", 2)[0]);
+    boolean isFirstWithRows = true;
+    for (StoragePath sibling : siblings) {
+      isFirstWithRows = isFirstWithRows && !mayHoldRows(storage, sibling);
+    }
     for (FileStatus entry : listEntries(storage, partition.getParent())) {
       String name = entry.path().getName();
       if (!entry.isHidden()
@@ -268,10 +279,11 @@ public final class Backfill {
               ? entry.path().isPartition()
                   && !normalizeColumn(name.split("=", 2)[0]).equals(column)
                   && mayHoldRows(storage, entry.path(), /* countsStaging= */ true)
-              : isFirst
-                  && (partition.getParent().isPartition() || TABLE_FILE.matcher(name).matches())
-                  && entry.length() > 0
-                  && !DESCRIPTION_FILE.matcher(name).find())) {
+              : entry.length() > 0
+                  && !DESCRIPTION_FILE.matcher(name).find()
+                  && (TABLE_FILE.matcher(name).matches()
+                      ? isFirstWithRows
+                      : siblings.isEmpty() && partition.getParent().isPartition()))) {
         throw new IllegalArgumentException(
             "The new partition %s could repeat rows of %s; name the table's own partition columns. If the two are unrelated, create the output directory and pass --overwrite"
                 .formatted(partition, entry.path()));

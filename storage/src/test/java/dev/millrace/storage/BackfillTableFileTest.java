@@ -8,6 +8,7 @@ import dev.millrace.storage.file.FileStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +63,10 @@ class BackfillTableFileTest {
     "dt=1/data_0.csv, dt=1/metric=io",
     "dt=1/000000_0, dt=1/metric=io",
     "part-0.parquet, metric=io",
+    "0a1b2c3d4e5f11eeb9620242ac120002-0.parquet, metric=io",
+    "part.0.parquet, metric=io",
+    "20270107_120000_00001_abcde_bucket-00000, metric=io",
+    "6b4f2a1c9d3e8f70-5a1b2c3d00000000_1234567_data.0.parq, metric=io",
     "data_0.csv, metric=io",
     "000000_0, metric=io",
     "site=b/.millrace-00000000-0000-0000-0000-000000000000/attempts/a, metric=io",
@@ -102,10 +107,29 @@ class BackfillTableFileTest {
   void acceptsAFirstPartitionBesideAnInputAndAnEmptyPartition(@TempDir Path table)
       throws IOException {
     Files.writeString(table.resolve("events.csv"), "rows");
+    Files.writeString(table.resolve("data_20270101.csv"), "rows");
     Files.createDirectories(table.resolve("site=b/dt=1"));
     Files.createDirectories(table.resolve("Metric=io"));
 
     assertThatCode(() -> checkBackfill(table, "metric=io")).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"site=a/part-00000", "part-0.parquet"})
+  void emptyDirectoryOfAFailedBackfillConfirmsNoLayout(String file, @TempDir Path table)
+      throws IOException {
+    Files.createDirectories(table.resolve(file).getParent());
+    Files.writeString(table.resolve(file), "rows");
+    Files.createDirectory(table.resolve("dt=1"));
+
+    for (String partition : List.of("dt=1/metric=io", "dt=2/metric=io")) {
+      var settings =
+          Map.of(
+              Backfill.SETTING, partition + "/", Backfill.PARTITION_COLUMNS_SETTING, "dt,metric");
+      StoragePath output = StoragePath.of(table.resolve(partition));
+      assertThatThrownBy(() -> Backfill.checkNoDuplicate(new FileStorage(), output, settings))
+          .hasMessageContaining("could repeat rows of");
+    }
   }
 
   private static void checkBackfill(Path table, String name) throws IOException {

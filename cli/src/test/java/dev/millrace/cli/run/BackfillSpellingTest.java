@@ -128,6 +128,31 @@ class BackfillSpellingTest extends LocalRunFixture {
     assertThat(computeParts(job, "--partition-by=part,site")).containsExactly("6\n");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "part=6/site=a, part=7, part, 'part,site'",
+    "part=7/site=a, part=7, part, 'part,site'",
+    "part=6/country=US, part=7, 'part,site', 'part,country'",
+    "part=6, part=7/site=a, 'part,site', part"
+  })
+  void needsThePartitionColumnsOfItsTable(
+      String existing, String partition, String columns, String tableColumns) throws IOException {
+    output = createTable(existing).resolve(partition);
+    Path job = writeJob("int", "7");
+
+    assertThat(runJob(job, "--partition-by=" + columns, "--overwrite").stderr())
+        .contains("pass --partition-by " + tableColumns + ", or pass --overwrite=all");
+    assertThat(runJob(job, "--partition-by=" + columns, "--overwrite=all").exitCode()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"run=1/part=6/Site=a, run=2/part=7", "run=1/other=6, run=2/part=7"})
+  void comparesOnlyTheColumnsOfItsOwnTable(String existing, String partition) throws IOException {
+    output = createTable(existing).resolve(partition);
+
+    assertThat(runJob(writeJob("int", "7"), "--partition-by=part,site").exitCode()).isZero();
+  }
+
   @Test
   void replacesAWholeTableThatHasAnotherSpellingAndOrder() throws IOException {
     output = createTable("site=a/part=07");

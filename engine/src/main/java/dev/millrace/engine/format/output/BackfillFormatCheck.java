@@ -7,6 +7,7 @@ import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.table.ColumnNames;
 import dev.millrace.storage.Backfill;
 import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.InputFile;
@@ -15,6 +16,7 @@ import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -32,13 +34,39 @@ public record BackfillFormatCheck(OutputOptions options, @Nullable Set<String> c
   /** Throws IllegalArgumentException, with a message for the user, if the table's files differ. */
   public void checkTable(Storage storage, StoragePath output) throws StorageException {
     Optional<FileStatus> part = Backfill.findTableFile(storage, output);
+    if (part.isEmpty()) {
+      return;
+    }
     try {
-      if (part.isPresent()) {
-        checkFile(storage, part.get());
-      }
+      checkFile(storage, part.get());
     } catch (IOException | TaskFailure _) {
       // A backfill may replace a damaged file.
     }
+    // Another file may describe a partition above it. An empty output is unrelated to its siblings.
+    StoragePath path = part.get().path();
+    if (path.getName().startsWith("part-") && (path.startsWith(output) || !storage.exists(output))) {
+      checkPartitionColumns(path);
+    }
+  }
+
+  /** Ignores the partitions above the first one of {@code --partition-by}, such as {@code run=1}. */
+  private void checkPartitionColumns(StoragePath file) {
+    List<String> expected = normalizeNames(options.partitionColumns());
+    List<String> columns = new ArrayList<>();
+    for (StoragePath path = file.getParent(); path.isPartition(); path = path.getParent()) {
+      columns.addFirst(path.getName().substring(0, path.getName().indexOf('=')));
+      if (expected.indexOf(ColumnNames.normalizeName(columns.getFirst())) == 0) {
+        if (!normalizeNames(columns).equals(expected)) {
+          throw createError(
+              file, "other partition columns", "pass --partition-by " + String.join(",", columns));
+        }
+        return;
+      }
+    }
+  }
+
+  private static List<String> normalizeNames(List<String> names) {
+    return names.stream().map(ColumnNames::normalizeName).toList();
   }
 
   private void checkFile(Storage storage, FileStatus status) throws IOException {
@@ -54,18 +82,18 @@ public record BackfillFormatCheck(OutputOptions options, @Nullable Set<String> c
     }
     if (!format.name().equals(options.format().name())) {
       throw createError(
-          file, "another format", "pass --output-format " + format.name().toLowerCase(Locale.ROOT));
+          file.path(), "another format", "pass --output-format " + format.name().toLowerCase(Locale.ROOT));
     }
     if (columnNames == null || (format != InputFormat.TSV && format != InputFormat.CSV)) {
       return;
     }
     List<String> fields = readFirstFields(storage, file, format == InputFormat.CSV ? "," : "\t");
     if (options.hasHeader() && !fields.isEmpty() && fields.stream().noneMatch(this::isColumnName)) {
-      throw createError(file, "no header with the job's columns", "omit --output-header");
+      throw createError(file.path(), "no header with the job's columns", "omit --output-header");
     }
     if (!options.hasHeader()
         && 2 * fields.stream().filter(this::isColumnName).count() > fields.size()) {
-      throw createError(file, "a header", "pass --output-header");
+      throw createError(file.path(), "a header", "pass --output-header");
     }
   }
 
@@ -92,9 +120,9 @@ public record BackfillFormatCheck(OutputOptions options, @Nullable Set<String> c
   }
 
   private static IllegalArgumentException createError(
-      InputFile file, String difference, String advice) {
+      StoragePath file, String difference, String advice) {
     return new IllegalArgumentException(
         "--output names a partition of a table whose file %s has %s; %s, or pass --overwrite=all to write other files"
-            .formatted(file.path(), difference, advice));
+            .formatted(file, difference, advice));
   }
 }
