@@ -54,7 +54,8 @@ public final class Backfill {
    * table's partitions.
    */
   private static final Pattern TABLE_FILE =
-      Pattern.compile("part-([mr]-)?\\d.*|part\\.\\d+\\..*|data_\\d{1,3}\\..*|\\d{6}_\\d+.*|\\p{XDigit}{32}-\\d+\\..*"
+      Pattern.compile(
+          "part-([mr]-)?\\d.*|part\\.\\d+\\..*|data_\\d{1,3}\\..*|\\d{6}_\\d+.*|\\p{XDigit}{32}-\\d+\\..*"
               + "|\\d{8}_\\d{6}_\\d{5}_.*|[-\\p{XDigit}]+_\\d+_data\\.\\d+\\..*");
 
   private static final int MAX_LISTING_COUNT = 256;
@@ -265,7 +266,8 @@ public final class Backfill {
   }
 
   /** Throws if the new {@code partition} has siblings that are not partitioned by its column. */
-  private static void checkSiblings(Storage storage, StoragePath partition, List<StoragePath> siblings)
+  private static void checkSiblings(
+      Storage storage, StoragePath partition, List<StoragePath> siblings)
       throws StorageUnavailableException {
     String column = normalizeColumn(partition.getName().split("=", 2)[0]);
     boolean isFirstWithRows = true;

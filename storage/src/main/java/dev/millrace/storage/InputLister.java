@@ -45,8 +45,7 @@ final class InputLister {
   /** Ends cycles of symbolic links. */
   private final Map<Search, SearchResult> searches = new HashMap<>();
 
-  private final Map<StoragePath, List<LocatedStatus>> prefetchedListings =
-      new ConcurrentHashMap<>();
+  private final Map<StoragePath, PrefetchedListing> prefetchedListings = new ConcurrentHashMap<>();
   private final Map<StoragePath, Optional<FileStatus>> prefetchedStatuses =
       new ConcurrentHashMap<>();
   private final AtomicLong prefetchedEntryCount = new AtomicLong();
@@ -297,7 +296,7 @@ final class InputLister {
         base,
         Stream.concat(Stream.of(Glob.ANY_DEPTH), patterns.stream()).toList(),
         () -> {
-          List<LocatedStatus> listing = prefetchedListings.get(base);
+          PrefetchedListing listing = prefetchedListings.get(base);
           boolean found = addMatches(base, patterns);
           if (listing != null) {
             prefetchedListings.put(base, listing); // The search for matches may have taken it.
@@ -399,9 +398,9 @@ final class InputLister {
     addToScope(directory);
     BiPredicate<String, Boolean> mustStay = mayBeInput.and((name, _) -> !isTemporaryName(name));
     watchRenames(directory, mustStay);
-    List<LocatedStatus> listing = prefetchedListings.remove(directory);
+    PrefetchedListing listing = prefetchedListings.remove(directory);
     List<LocatedStatus> allEntries =
-        listing == null
+        listing == null || !listing.hasAllFiles(name -> mayBeInput.test(name, false))
             ? listDirectory(
                 directory,
                 vanishedName -> {
@@ -411,7 +410,7 @@ final class InputLister {
                   }
                   return isRequired;
                 })
-            : listing;
+            : listing.entries();
     SwapMarker.checkEntries(storage, allEntries, nameFilter);
     List<LocatedStatus> entries =
         allEntries.stream()
@@ -428,7 +427,8 @@ final class InputLister {
       }
     }
     if (prefetch && !directory.isLocal()) {
-      ConcurrentCalls.runForEach(directory, selectSubdirectories(entries), this::prefetchListing);
+      ConcurrentCalls.runForEach(
+          directory, selectSubdirectories(entries), child -> prefetchListing(child, "*"));
     }
     return entries;
   }
@@ -477,12 +477,14 @@ final class InputLister {
     if (prefetchStatus(base).filter(FileStatus::isDirectory).isEmpty()) {
       return List.of();
     }
-    prefetchListing(base);
+    String lastPattern = search.patterns().getLast();
+    prefetchListing(base, lastPattern.equals(Glob.ANY_DEPTH) ? "*" : lastPattern);
     if (remaining.isEmpty()) {
       return List.of();
     }
+    PrefetchedListing listing = prefetchedListings.get(base);
     List<StoragePath> children =
-        selectSubdirectories(prefetchedListings.getOrDefault(base, List.of()));
+        listing == null ? List.of() : selectSubdirectories(listing.entries());
     if (pattern.equals(Glob.ANY_DEPTH)) {
       return Stream.concat(
               Stream.of(new Search(base, remaining)),
@@ -510,11 +512,12 @@ final class InputLister {
     return status;
   }
 
-  private void prefetchListing(StoragePath directory) throws StorageException {
+  private void prefetchListing(StoragePath directory, String filePattern) throws StorageException {
     if (prefetchedEntryCount.get() < InputManifest.MAX_FILE_COUNT
         && !prefetchedListings.containsKey(directory)) {
       List<LocatedStatus> entries = listDirectory(directory, _ -> false);
-      prefetchedListings.put(directory, entries);
+      prefetchedListings.put(
+          directory, PrefetchedListing.filterFiles(entries, Glob.compileName(filePattern)));
       prefetchedEntryCount.addAndGet(entries.size());
     }
   }

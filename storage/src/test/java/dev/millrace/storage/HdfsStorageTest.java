@@ -22,7 +22,6 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PrivilegedExceptionAction;
-import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -125,7 +124,8 @@ class HdfsStorageTest extends StorageContract {
             StorageOverflowException.class,
             e -> assertThat(e.getDirectoryBytes()).isGreaterThan(6 << 20));
 
-    // The failed write has abandoned a block, so a finished file with replication 3 fills the quota.
+    // The failed write has abandoned a block, so a finished file with replication 3 fills the
+    // quota.
     storage.deleteRecursively(root.resolve("first/large"));
     writeFile("first/finished", "x".repeat(4 << 20));
     assertThatThrownBy(() -> writeFile("second/small", "x"))
@@ -401,38 +401,14 @@ class HdfsStorageTest extends StorageContract {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"*/*.tsv", "**/x.tsv"})
-  void prefetchesALimitedNumberOfFilesThatAGlobDoesNotMatch(String glob) throws IOException {
-    ConcurrentCalls.runForEachIndex(
-        root, 100, index -> storage.createDirectory(root.resolve("day-" + index)));
-    StoragePath expected = writeFile("day-99/x.tsv", "x");
-    List<LocatedStatus> otherFiles =
-        Collections.nCopies(10_000, storage.listLocated(writeFile("other", "")).getFirst());
-    Thread caller = Thread.currentThread();
-    Set<StoragePath> sequentialPaths = new HashSet<>();
-    var recorder =
-        (Storage)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {Storage.class},
-                (_, method, arguments) -> {
-                  if (method.getName().equals("listLocated")
-                      && arguments[0] instanceof StoragePath path
-                      && path.getName().startsWith("day-")) {
-                    if (Thread.currentThread().equals(caller)) {
-                      sequentialPaths.add(path);
-                    }
-                    return Stream.concat(storage.listLocated(path).stream(), otherFiles.stream())
-                        .toList();
-                  }
-                  return method.invoke(storage, arguments);
-                });
+  @ValueSource(strings = {"**/x*", "{*/x*,x1/*}", "{**/x.tsv,x1,y/x*}"})
+  void readsTheFilesThatTheLastComponentOfAGlobDoesNotMatchItself(String glob) throws IOException {
+    List<StoragePath> expected = List.of(writeFile("x1/a.tsv", "a"), writeFile("y/x.tsv", "b"));
+    writeFile("y/other.tsv", "c");
 
-    assertThat(InputManifest.pinInputs(recorder, List.of(root.resolve(glob))).files())
+    assertThat(InputManifest.pinInputs(storage, List.of(root.resolve(glob))).files())
         .extracting(InputFile::path)
-        .containsExactly(expected);
-    // Ten listings reach the limit, and 64 more may be in progress.
-    assertThat(sequentialPaths).hasSizeGreaterThanOrEqualTo(100 - 10 - 64);
+        .containsExactlyElementsOf(expected);
   }
 
   @Test

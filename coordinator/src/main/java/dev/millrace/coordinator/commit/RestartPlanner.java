@@ -20,8 +20,7 @@ import java.util.stream.Stream;
 /** Plans an active job from its start, on the same pinned input and in a new staging directory. */
 record RestartPlanner(Storage storage, StorageOperation.PlanRestart operation, ListingScope scope) {
   JobPlan planRestart() throws StorageException {
-    return InputMounts.runIfMounted(
-        storage, operation.plan(), this::buildPlan);
+    return InputMounts.runIfMounted(storage, operation.plan(), this::buildPlan);
   }
 
   private JobPlan buildPlan() throws StorageException {

@@ -131,8 +131,7 @@ class StorageChangesIT {
   }
 
   /** {@code sitePatterns} gives, for the options of each job, the sites that it may map. */
-  private void checkMissingColumnOnHdfs(Map<List<String>, String> sitePatterns)
-      throws Exception {
+  private void checkMissingColumnOnHdfs(Map<List<String>, String> sitePatterns) throws Exception {
     Path mappedSites = directory.resolve("mapped-sites");
     Path job =
         Files.writeString(
@@ -158,24 +157,24 @@ class StorageChangesIT {
             file.write(content.getBytes(UTF_8));
           }
           for (var options : sitePatterns.entrySet()) {
-          Files.writeString(mappedSites, "");
-          CommandResult result =
-              cluster.runCommand(
-                  "run",
-                  options.getKey(),
-                  job,
-                  "--reducers=0",
-                  "--max-bad-records=9",
-                  "--input",
-                  root + "/input",
-                  "--output",
-                  root + "/output");
-          assertThat(result.exitCode())
-              .as("exit code of a job with a missing column: %s", result.stderr())
-              .isEqualTo(1);
-          assertThat(result.stderr()).contains("b.csv", "no column cost");
-          assertThat(hdfs.exists("/output")).isFalse();
-          assertThat(Files.readString(mappedSites)).matches(options.getValue());
+            Files.writeString(mappedSites, "");
+            CommandResult result =
+                cluster.runCommand(
+                    "run",
+                    options.getKey(),
+                    job,
+                    "--reducers=0",
+                    "--max-bad-records=9",
+                    "--input",
+                    root + "/input",
+                    "--output",
+                    root + "/output");
+            assertThat(result.exitCode())
+                .as("exit code of a job with a missing column: %s", result.stderr())
+                .isEqualTo(1);
+            assertThat(result.stderr()).contains("b.csv", "no column cost");
+            assertThat(hdfs.exists("/output")).isFalse();
+            assertThat(Files.readString(mappedSites)).matches(options.getValue());
           }
         }
       }

@@ -44,12 +44,15 @@ public record BackfillFormatCheck(OutputOptions options, @Nullable Set<String> c
     }
     // Another file may describe a partition above it. An empty output is unrelated to its siblings.
     StoragePath path = part.get().path();
-    if (path.getName().startsWith("part-") && (path.startsWith(output) || !storage.exists(output))) {
+    if (path.getName().startsWith("part-")
+        && (path.startsWith(output) || !storage.exists(output))) {
       checkPartitionColumns(path);
     }
   }
 
-  /** Ignores the partitions above the first one of {@code --partition-by}, such as {@code run=1}. */
+  /**
+   * Ignores the partitions above the first one of {@code --partition-by}, such as {@code run=1}.
+   */
   private void checkPartitionColumns(StoragePath file) {
     List<String> expected = normalizeNames(options.partitionColumns());
     List<String> columns = new ArrayList<>();
@@ -82,7 +85,9 @@ public record BackfillFormatCheck(OutputOptions options, @Nullable Set<String> c
     }
     if (!format.name().equals(options.format().name())) {
       throw createError(
-          file.path(), "another format", "pass --output-format " + format.name().toLowerCase(Locale.ROOT));
+          file.path(),
+          "another format",
+          "pass --output-format " + format.name().toLowerCase(Locale.ROOT));
     }
     if (columnNames == null || (format != InputFormat.TSV && format != InputFormat.CSV)) {
       return;
