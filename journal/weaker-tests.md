@@ -22,3 +22,5 @@ A model that had not written these changes compared them with the release.
 |---|---|---|
 | The deletion of `executor-tmp` under a running worker, 2399e623 | **Narrower, and restored.** The worker now replaces such an executor, so the original's `WORKER_FAULT` no longer occurs, and a missing `ZstdTempFolder` rightly provokes it instead. But no test loaded a native library after the deletion. One now has the original's steps, and requires the first attempt to succeed | `ExecutorIsolationTest.unpacksANativeLibraryAfterTheTemporaryDirectoryWasDeleted`, `failureToUnpackANativeLibraryIsAWorkerFault` |
 | Truncation in the simulation, 2f741433 | **Narrower, and restored.** Corruption had replaced part of the truncations: 12 of 32 damaged stages in 500 seeds were truncated. Truncation has its original condition and rate again, corruption is an additional fault, and the tests require that each occurs. The commit's other change is stricter: a damaged stage excuses a failure only once the restarts are used up | `SimulationTest.invariantsHoldUnderRandomFaults`, `invariantsHoldForPipelines` |
+| Quoted TSV, 2646ef12: a field of two lines got another tab | **Weaker, and restored, with the reader fixed.** The change hid [a needless refusal](bug-escaped-quote-does-not-prove-quoting.md) of a file that 0.3.0 reads. Both inputs are asserted | `TextContractTest.tsvIsQuotedIfItsFirstRowsAre` |
+| Records that resemble the header, 0cf69282: `"query",country` became `query,"country"` | **The refusal is justified, and the input is restored.** The parts of one CSV output [now differ in that quote](bug-duckdb-keeps-quotes-of-partitioned-csv.md), so after `getmerge` the line is a header. The released input must name `--repeated-header`, and with `keep` give the released rows | `TextContractTest.headerWithAQuotedFirstNameIsARecordOnlyByOption`, `validRecordIsARecordWhateverItResembles` |
