@@ -8,6 +8,6 @@ Found by a model testing fixes for their whole kind.
   Hashing in the client would miss Python's imports, and the client need not have the files either.
 - **Second fix:** Without `--overwrite`, a command still reattached if the changed program was only on the workers, or if the coordinator's copy was unchanged. Refusing would have refused every unchanged job of that kind too,
   so the leader now asks all workers for their checksums, which they read with the submitter's rights. A build for one host is compared on that host or, once it has left, with the builds of the others.
-- **Limit:** A program that no node has any more counts as unchanged. Jobs of 0.3.0 have no checksums.
+- **Limit:** A file that [precedes the one that was used](bug-shadowed-installed-module-reattaches.md) is not noticed. Jobs of 0.3.0 have no checksums.
 - **Tests:** `InstalledProgramChangeIT`, `ProgramComparatorTest`.
 - **Cost:** Two control messages. A repeated command makes every worker read up to 200 files, waits up to 4 s for one that hangs, and waits for a worker if the coordinator lacks a program. Not timed.

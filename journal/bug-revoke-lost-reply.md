@@ -5,3 +5,5 @@ Found by a model testing the commit path. The client repeated the request, the t
 The cause and the fix are those of [the retried submission](bug-retried-submission-runs-again.md). The request's record holds the revoked token without its hash, so a repetition gets the first reply.
 
 **Test.** `RepeatedRequestTest#issuesAndRevokesATokenOnce`.
+
+**Cost.** That of the table of requests. Not measured.

@@ -5,3 +5,5 @@ Found by a model testing the commit path. A link that was a named input moved to
 The cause and the fix are those of [the reattached pipeline](bug-reattach-named-input-link.md): `RestartPlanner` checked only the union. The job now fails.
 
 **Tests.** `NamedInputTest#aRestartRefusesARedirectedLink` and `aRestartIgnoresANewDay`, with and without digests.
+
+**Cost.** Not measured.

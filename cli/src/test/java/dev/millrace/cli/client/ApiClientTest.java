@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import dev.millrace.cli.Main;
 import dev.millrace.cli.submit.JobRunner;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
@@ -281,6 +282,18 @@ class ApiClientTest {
               }
             });
     assertThat(createClient(LONG_TIMEOUT, url).getLatestRun("day").requestId()).isEqualTo("later");
+  }
+
+  @Test
+  void cancelOfAJobThatMayHaveCommittedHasAnUnknownOutcome(@TempDir Path directory)
+      throws IOException {
+    URI url = startServer(exchange -> sendJson(exchange, 200, createStatus("a", JobState.UNKNOWN)));
+    Path tokenFile = Files.writeString(directory.resolve("token"), "token");
+
+    assertThat(
+            Main.createCommandLine()
+                .execute("cancel", "day", "--cluster=" + url, "--token-file=" + tokenFile))
+        .isEqualTo(ExitCode.UNKNOWN_OUTCOME.getValue());
   }
 
   private static Map<String, Object> createStatus(String requestId, JobState state) {

@@ -12,8 +12,10 @@ import dev.millrace.protocol.log.LogRecord;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.StreamSupport;
 
@@ -24,6 +26,12 @@ final class LogChecker {
   private final List<LogBatch> batches = new ArrayList<>();
   private final Map<Long, Long> writtenCountsByLeader = new HashMap<>();
   private final Map<Long, Long> confirmedCountsByLeader = new HashMap<>();
+
+  private final Set<String> damagedStagingUris = new HashSet<>();
+
+  void onStageDamaged(String stagingUri) {
+    damagedStagingUris.add(stagingUri);
+  }
 
   /** Returns what to run if power loss undoes the write. */
   Runnable onBatchWritten(byte[] content) {
@@ -71,7 +79,7 @@ final class LogChecker {
           Invariant.P4_COMMITTED_TASKS_ARE_NOT_RERUN.check(
               record.hasJobSubmitted()
                   || !job.getTaskCodeId().equals(previous.getTaskCodeId())
-                  || job.getRecomputationCount() > previous.getRecomputationCount(),
+                  || (job.getRecomputationCount() > previous.getRecomputationCount() && damagedStagingUris.contains(previous.getPlan().getStagingUri())),
               () -> job.getRequest().getJobId() + " was restarted under the same task code");
         }
       }

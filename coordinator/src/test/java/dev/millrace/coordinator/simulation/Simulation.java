@@ -191,7 +191,10 @@ final class Simulation {
       submissions.values().stream()
           .filter(job -> path.toString().startsWith(job.getPlan().getStagingUri()))
           .forEach(
-              job -> getJob(job.getJob()).checker.onStageDamaged(job.getPlan().getStagingUri()));
+              job -> {
+ getJob(job.getJob()).checker.onStageDamaged(job.getPlan().getStagingUri());
+ logChecker.onStageDamaged(job.getPlan().getStagingUri());
+});
     }
   }
 

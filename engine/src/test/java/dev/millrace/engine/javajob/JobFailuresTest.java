@@ -102,6 +102,7 @@ class JobFailuresTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "a,\"first\nmiddle,1\nlast\"\nignored,2",
         "a,b\nignored,\"first\nmiddle,1\nignored\"",
         "ignored,\"first\nmiddle,1\nignored\"\na,b,c",
         "ignored\ttab,\"first\nmiddle,1\nignored\"\na,b",
@@ -127,6 +128,15 @@ class JobFailuresTest {
         List.of(new JobTester(TolerantCsv.class), new JobTester(IndirectCsv.class))) {
       assertThatThrownBy(tester.addInputFile("a.log", content).setMaxBadRecords(9)::runJob)
           .hasMessageContaining("line breaks inside quoted fields");
+    }
+  }
+
+  @Test
+  void declaredCsvMayHaveOnlyARecordOfSeveralLines() {
+    for (JobTester tester :
+        List.of(new JobTester(TolerantCsv.class), new JobTester(IndirectCsv.class))) {
+      tester.setInputFormat(InputFormat.CSV).addInputFile("a.log", "a,\"first\nmiddle,1\nlast\"");
+      assertThat(tester.runJob().getRows()).containsExactly("a");
     }
   }
 

@@ -1,0 +1,44 @@
+package dev.millrace.engine.format.output;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.engine.codec.TableSchema;
+import dev.millrace.engine.codec.TypeResolver;
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.storage.Backfill;
+import dev.millrace.storage.file.FileStorage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackfillTableTest {
+  @TempDir Path table;
+
+  @Test
+  void listsTheTableOnceForEachRun() throws IOException {
+    checkTable("first");
+    Files.writeString(Files.createDirectory(table.resolve("hour=07")).resolve("part-00000"), "5\n");
+
+    checkTable("first");
+    assertThatThrownBy(() -> checkTable("second")).hasMessageContaining("hour=07");
+  }
+
+  private void checkTable(String runName) {
+    Map<String, String> values = new HashMap<>(Map.of(Backfill.SETTING, "hour=7/"));
+    values.putAll(
+        Backfill.buildTaskSettings(
+            values,
+            table.resolve("hour=7").toString(),
+            /* allowsAnyFormat= */ true,
+            table + runName,
+            /* concurrentPartitions= */ ""));
+    new BackfillTable(
+            new JobSettings(values), List.of(TypeResolver.resolveClass(Long.class, "hour")))
+        .checkTable(new FileStorage(), new TableSchema(List.of(), List.of()));
+  }
+}
