@@ -24,3 +24,6 @@ A model that had not written these changes compared them with the release.
 | Truncation in the simulation, 2f741433 | **Narrower, and restored.** Corruption had replaced part of the truncations: 12 of 32 damaged stages in 500 seeds were truncated. Truncation has its original condition and rate again, corruption is an additional fault, and the tests require that each occurs. The commit's other change is stricter: a damaged stage excuses a failure only once the restarts are used up | `SimulationTest.invariantsHoldUnderRandomFaults`, `invariantsHoldForPipelines` |
 | Quoted TSV, 2646ef12: a field of two lines got another tab | **Weaker, and restored, with the reader fixed.** The change hid [a needless refusal](bug-escaped-quote-does-not-prove-quoting.md) of a file that 0.3.0 reads. Both inputs are asserted | `TextContractTest.tsvIsQuotedIfItsFirstRowsAre` |
 | Records that resemble the header, 0cf69282: `"query",country` became `query,"country"` | **The refusal is justified, and the input is restored.** The parts of one CSV output [now differ in that quote](bug-duckdb-keeps-quotes-of-partitioned-csv.md), so after `getmerge` the line is a header. The released input must name `--repeated-header`, and with `keep` give the released rows | `TextContractTest.headerWithAQuotedFirstNameIsARecordOnlyByOption`, `validRecordIsARecordWhateverItResembles` |
+| The empty partition key in `TaskOutputTest`, 2646ef12 | **The refusal is justified, and the input is restored** with it. 0.3.0 wrote empty text to the directory of null, so it [merged two keys, and its own record type could not read the table](bug-empty-partition-value-unreadable.md). Such a job now fails with the column's name and the remedy. A streaming job, whose only null is empty text, still commits | `TaskOutputTest.emptyPartitionKeyFailsTheJob`, `onlyANullGoesToTheDefaultPartition` |
+| A `.log` whose only record has three lines, 2646ef12 | **The refusal is justified, and the rows are asserted again.** All five inputs that 0.3.0 refused are still refused. This one moved the other way, from read to refused, because its middle line could be a record and [no other row shows CSV](bug-plain-log-lines-joined.md). It is read as before with a second row, or as declared CSV | `JobFailuresTest.lineBreakInCsvFieldIsNeverMisread`, `firstRowsShowThatALogIsCsv`, `declaredCsvMayHaveOnlyARecordOfSeveralLines` |
+| Restarts for a damaged stage in the simulation, 2e3970b7 | **Justified, and tightened.** In 0.3.0 that damage allowed the job to fail. It must now [be recomputed](bug-pipeline-fails-on-lost-stage-file.md), which takes a restart. The exemption only counted damages, so one in a discarded staging directory excused a later restart. Each now needs damage in the directory that it discards | `LogChecker`, `SimulatedUpgrades` |

@@ -62,7 +62,7 @@ final class InputMounts {
             index < plan.getInputMountFileIdsCount() ? plan.getInputMountFileIds(index) : "";
         if (isBare(storage, StoragePath.parse(mountPoint), fileId)) {
           throw new StorageUnavailableException(
-              "The coordinator lacks the input's mount at %s. If that file system is lost, cancel the job"
+              "The coordinator lacks the input's mount at %s. If that file system is lost, cancel the job or, if it has ended, use another job ID"
                   .formatted(mountPoint),
               e);
         }
@@ -75,7 +75,7 @@ final class InputMounts {
    * This machine may hold the files without a mount, as their NFS server does. Its directory then
    * has entries, and {@code mountedFileId} unless that is "".
    */
-  private static boolean isBare(Storage storage, StoragePath mountPoint, String mountedFileId)
+  static boolean isBare(Storage storage, StoragePath mountPoint, String mountedFileId)
       throws StorageException {
     if (findMountPoints(List.of(mountPoint)).contains(mountPoint.path())) {
       return false;

@@ -17,6 +17,7 @@ import dev.millrace.storage.OutputPathChecker;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUnavailableException;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Optional;
@@ -68,6 +69,9 @@ record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
     if (job.getCommitted()) {
       Optional<String> identity = storage.findIdentity(output);
       if (identity.isEmpty()) {
+        if (isSamePath) {
+          requireMounted(output);
+        }
         return Difference.OUTPUT_DELETED;
       }
       if (!isSamePath
@@ -92,10 +96,12 @@ record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
       return Difference.UNVERIFIABLE;
     }
     try {
-      // An active job waits for its input's mount. That of an ended job may be gone for good.
+      // An ended job's input may have been copied to its former mount point, so only an empty one
+      // counts.
+      JobPlan plan = job.getSubmission().getPlan();
       InputMounts.runIfMounted(
           storage,
-          job.getCommitted() ? JobPlan.getDefaultInstance() : job.getSubmission().getPlan(),
+          job.getCommitted() ? plan.toBuilder().clearInputMountFileIds().build() : plan,
           () -> pinUnchangedInputs(request, inputDigest));
     } catch (InputDifferenceException _) {
       return Difference.INPUT_CHANGED;
@@ -113,6 +119,21 @@ record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
     return outputDifference == Difference.NONE || programDifference == Difference.PROGRAM_CHANGED
         ? programDifference
         : outputDifference;
+  }
+
+  /** A new run would commit into the bare mount point, where the mount would later hide it. */
+  private void requireMounted(StoragePath output) throws StorageException {
+    String mount = job.getSubmission().getPlan().getOutputMount();
+    if (StagingDirectory.isUnmounted(storage, output, mount)
+        && InputMounts.isBare(
+            storage,
+            StoragePath.parse(mount.substring(mount.indexOf('/'))),
+            /* mountedFileId= */ "")) {
+      throw new StorageUnavailableException(
+          "The coordinator lacks the output's mount of %s. If that file system is lost, use another job ID"
+              .formatted(mount),
+          null);
+    }
   }
 
   private InputManifest pinUnchangedInputs(JobRequest request, ByteString inputDigest)

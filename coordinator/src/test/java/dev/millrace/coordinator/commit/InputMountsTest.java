@@ -11,6 +11,7 @@ import dev.millrace.storage.InputChangedException;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
 import dev.millrace.storage.ListingScope;
+import dev.millrace.storage.OutputListing;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
@@ -24,6 +25,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class InputMountsTest {
@@ -81,6 +83,40 @@ class InputMountsTest {
 
     Files.writeString(Files.createDirectory(mountPoint.resolve("logs")).resolve("new"), "a\n");
     assertThat(comparator.findDifference(_ -> List.of())).isEqualTo(Difference.INPUT_CHANGED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"input, INPUT_CHANGED", "output, OUTPUT_DELETED"})
+  void aCommittedJobHasNotChangedWhileAMountPointIsBare(String name, Difference expected)
+      throws IOException {
+    Path root = directory.toRealPath();
+    Path input = Files.createDirectory(root.resolve("input"));
+    Path output = Files.createDirectory(root.resolve("output")).resolve("day");
+    JobEnded.Builder job = JobEnded.newBuilder().setCommitted(true);
+    job.getSubmissionBuilder()
+        .getRequestBuilder()
+        .addInputUris(input.toString())
+        .setOutputUri(output.toString());
+    JobPlan.Builder plan =
+        job.getSubmissionBuilder()
+            .getPlanBuilder()
+            .setOutputUri(StoragePath.of(output).toString())
+            .setInputDigest(ByteString.copyFromUtf8("digest"));
+    if (name.equals("input")) {
+      plan.addInputMountPoints(input.toString()).addInputMountFileIds(readInode(root));
+      Files.createDirectory(output);
+      job.setOutputDigest(
+          OutputListing.listOutput(storage, StoragePath.of(output)).computeDigest());
+    } else {
+      plan.setOutputMount("nfs4 at " + output.getParent());
+    }
+    var comparator = new JobComparator(storage, job.build(), new ListingScope());
+
+    assertThatThrownBy(() -> comparator.findDifference(_ -> List.of()))
+        .isInstanceOf(StorageUnavailableException.class);
+
+    Files.writeString(root.resolve(name).resolve("copied"), "a\n");
+    assertThat(comparator.findDifference(_ -> List.of())).isEqualTo(expected);
   }
 
   @Test

@@ -79,7 +79,8 @@ final class LogChecker {
           Invariant.P4_COMMITTED_TASKS_ARE_NOT_RERUN.check(
               record.hasJobSubmitted()
                   || !job.getTaskCodeId().equals(previous.getTaskCodeId())
-                  || (job.getRecomputationCount() > previous.getRecomputationCount() && damagedStagingUris.contains(previous.getPlan().getStagingUri())),
+                  || (job.getRecomputationCount() > previous.getRecomputationCount()
+                      && damagedStagingUris.contains(previous.getPlan().getStagingUri())),
               () -> job.getRequest().getJobId() + " was restarted under the same task code");
         }
       }

@@ -192,9 +192,9 @@ final class Simulation {
           .filter(job -> path.toString().startsWith(job.getPlan().getStagingUri()))
           .forEach(
               job -> {
- getJob(job.getJob()).checker.onStageDamaged(job.getPlan().getStagingUri());
- logChecker.onStageDamaged(job.getPlan().getStagingUri());
-});
+                getJob(job.getJob()).checker.onStageDamaged(job.getPlan().getStagingUri());
+                logChecker.onStageDamaged(job.getPlan().getStagingUri());
+              });
     }
   }
 
