@@ -302,15 +302,48 @@ class RetryTest {
     pair.runJob(single);
   }
 
+  @Test
+  void theLastAttemptOutlastsAStorageOutageOfSeveralMinutes() {
+    assertJobOutlastsStorageOutage(400_000);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "long-storage-outage-returns-last-attempt-to-broken-worker",
+      message = "the job's failure")
+  void theLastAttemptOutlastsAStorageOutageOfOverHalfAnHour() {
+    assertJobOutlastsStorageOutage(1_900_000);
+  }
+
+  private static void assertJobOutlastsStorageOutage(long outageMillis) {
+    ModelCluster pair = ModelCluster.withWorkers(2);
+    ModelJob single = createJobThatRunsOnlyOn("worker-0");
+    failOnFirstWorker(single, FailureCause.STORAGE_UNAVAILABLE, pair, outageMillis);
+    pair.submitJob(single);
+
+    runInSteps(pair, outageMillis);
+
+    assertThat(pair.getStatus(single).summary().failure()).as("the job's failure").isNull();
+    pair.awaitCommit(single);
+  }
+
+  /** One run of the model is limited to ten minutes. */
+  private static void runInSteps(ModelCluster cluster, long durationMillis) {
+    for (int step = 0; step < 10; step++) {
+      cluster.runFor(durationMillis / 10);
+    }
+  }
+
   @ParameterizedTest
-  @EnumSource(names = {"WORKER_FAULT", "STORAGE_UNAVAILABLE", "PATH_NOT_SHARED"})
-  void aLastingFaultOfTheOnlyUntriedWorkerDelaysAFailureOnlyUpToATimeout(FailureCause cause) {
+  @CsvSource({"WORKER_FAULT, 150000", "PATH_NOT_SHARED, 150000", "STORAGE_UNAVAILABLE, 1830000"})
+  void aLastingFaultOfTheOnlyUntriedWorkerDelaysAFailureOnlyUpToATimeout(
+      FailureCause cause, long timeoutMillis) {
     ModelCluster pair = ModelCluster.withWorkers(2);
     ModelJob single = createJobThatRunsOnlyOn("no-worker");
     failOnFirstWorker(single, cause, pair, 3_600_000);
     pair.submitJob(single);
 
-    pair.runFor(150_000);
+    runInSteps(pair, timeoutMillis);
 
     assertThat(pair.getStatus(single).summary().failure()).startsWith("Map 0 failed 4 times");
   }
@@ -387,6 +420,23 @@ class RetryTest {
         };
 
     assertThat(cluster.runJob(single).summary().elapsedMillis()).isLessThan(30_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"worker-0", "worker-1", "worker-2", "worker-3"})
+  void aColocatedLastAttemptAvoidsTheWorkersOnWhichItHasFailed(String healthyWorkerId) {
+    ModelCluster partitioned = ModelCluster.withWorkers(0);
+    partitioned.addWorkers(4, 2);
+    partitioned.isFetchBlocked = (reducer, source) -> !reducer.equals(source);
+    ModelJob small = new ModelJob("small", 8, 1);
+    small.outcomeEditor =
+        (workerId, ended) -> {
+          if (ended.getResult().hasMap() && !workerId.equals(healthyWorkerId)) {
+            ended.getFailureBuilder().setCause(FailureCause.USER_CODE);
+          }
+        };
+
+    partitioned.runJob(small);
   }
 
   @Test

@@ -10,9 +10,13 @@ import org.jspecify.annotations.Nullable;
 public final class Colocation {
   private static final long MIN_PERIOD_MILLIS = 20_000;
 
+  /** Tasks that refuse each other's workers would otherwise move it forever. */
+  private static final int MAX_FORCED_MOVES = 4;
+
   private @Nullable Worker worker;
   private long periodMillis;
   private long expiryMillis;
+  private int forcedMoveCount;
 
   Colocation() {}
 
@@ -22,6 +26,19 @@ public final class Colocation {
 
   public void setWorker(@Nullable Worker newWorker) {
     worker = newWorker;
+  }
+
+  /** Follows a colocated {@code task}, which has started on {@code newWorker}. */
+  public void followTask(Task task, Worker newWorker) {
+    if (task.requiresOtherWorker() && worker != null && !worker.equals(newWorker)) {
+      forcedMoveCount++;
+    }
+    worker = newWorker;
+  }
+
+  /** Returns whether a last attempt has to accept the worker, even if it has failed there. */
+  boolean isPinned() {
+    return forcedMoveCount >= MAX_FORCED_MOVES;
   }
 
   /** Returns whether {@code task} must run on the worker, provided that it is usable. */

@@ -41,12 +41,16 @@ public final class SkipConfirmations {
       return isAbandoned;
     }
 
-    void addFailure(long nowMillis) {
+    private void addFailure(long nowMillis) {
+      addFailure(nowMillis, TIMEOUT_MILLIS);
+    }
+
+    void addFailure(long nowMillis, long timeoutMillis) {
       if (failureCount++ == 0) {
         firstFailureMillis = nowMillis;
       }
       isAbandoned |=
-          failureCount >= MIN_FAILURE_COUNT && nowMillis - firstFailureMillis >= TIMEOUT_MILLIS;
+          failureCount >= MIN_FAILURE_COUNT && nowMillis - firstFailureMillis >= timeoutMillis;
     }
 
     private void retryOnce() {

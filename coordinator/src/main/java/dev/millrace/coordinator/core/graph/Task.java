@@ -210,7 +210,9 @@ public final class Task {
       return true;
     }
     // Elsewhere, fetches for a colocated task would keep failing.
-    boolean isColocation = isColocated && worker.equals(getJob().getColocation().getWorker());
+    Colocation colocation = getJob().getColocation();
+    boolean isColocation =
+        isColocated && colocation.isPinned() && worker.equals(colocation.getWorker());
     return (isColocation && !triedWorkers.suspectsMachine())
         || triedWorkers.acceptsWorker(worker, cluster);
   }

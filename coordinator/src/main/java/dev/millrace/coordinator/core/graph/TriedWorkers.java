@@ -17,6 +17,9 @@ public final class TriedWorkers {
   /** After this many lost attempts, a worker may be in a crash loop under changing IDs. */
   private static final int MAX_LOSS_COUNT = 8;
 
+  /** An outage of storage is more likely to affect all workers, and then says nothing about one. */
+  private static final long STORAGE_TIMEOUT_MILLIS = 1_800_000;
+
   /** In ascending order. */
   private enum Evidence {
     NONE,
@@ -57,7 +60,11 @@ public final class TriedWorkers {
 
   /** Counts a failure that may well be temporary. Only a lasting series counts against a worker. */
   void countFailure(Worker worker, long nowMillis) {
-    outagesByWorkerId.computeIfAbsent(worker.getId(), _ -> new Outage()).addFailure(nowMillis);
+    outagesByWorkerId
+        .computeIfAbsent(worker.getId(), _ -> new Outage())
+        .addFailure(
+            nowMillis,
+            job.isStorageUnavailable() ? STORAGE_TIMEOUT_MILLIS : Cluster.RESTART_TIMEOUT_MILLIS);
     lossCount += worker.isConnected() ? 0 : 1;
   }
 

@@ -297,7 +297,7 @@ final class TaskAssigner {
       tailGuard.onAttemptStarted(entry.job(), entry.state().age().getElapsedMillis());
     }
     if (entry.job().getColocation().appliesTo(task, clock.getActiveMillis())) {
-      entry.job().getColocation().setWorker(worker);
+      entry.job().getColocation().followTask(task, worker);
     }
     // In the last wave, one map's local start says nothing about the wait of the others.
     if (hasBacklog && task.getLocalHosts().contains(worker.getHost())) {
