@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,6 +144,25 @@ class KeyMethodsTest extends LocalRunFixture {
         """;
     assertThat(captureError(1, writeFile("Lookups.java", IMPORTS + source), "--max-bad-records", 5))
         .contains("Key.compareTo treats key");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "comparable-key-slows-lookup", message = "calls of compareTo")
+  void correctCompareToIsCalledOnceForEachKey() throws IOException {
+    writeInput("a", "a.example/1\nb.example/2\nc.example/3\n");
+    Path calls = writeFile("calls", "");
+    String records =
+        """
+        record Key(String url) implements Comparable<Key> {
+          public int compareTo(Key other) {
+            try (var file = new java.io.FileOutputStream("%s", true)) { file.write(0); } catch (java.io.IOException e) { throw new Error(e); }
+            return url.compareTo(other.url);
+          }
+        }
+        """
+            .formatted(calls);
+    computeParts(writeJob("", records, "new Key(text)"), "--reducers", 2);
+    assertThat(Files.size(calls)).as("calls of compareTo").isLessThanOrEqualTo(3);
   }
 
   @Test

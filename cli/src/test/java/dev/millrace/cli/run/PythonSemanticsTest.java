@@ -557,6 +557,90 @@ class PythonSemanticsTest extends LocalRunFixture {
         .contains("rates.py changed while the job ran");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void moduleMaySetItsVersionLazilyButNotChangeIt(boolean changesVersion) throws IOException {
+    writeInput("a", "x\ny\nz\n");
+    Path modules = Files.createDirectory(directory.resolve("modules"));
+    Files.writeString(modules.resolve("rates.py"), "RATE = 1\n");
+    Path job = writeFile("job.py",
+            """
+            def map(line):
+                import rates
+                if line != "x": rates.__version__ = %s
+                yield line, rates.RATE
+            """.formatted(changesVersion ? "line" : "'1.0'"));
+    Outcome outcome =
+        runJob(job, "--reducers=0", "--split-size=2", "--python", writeInterpreter(modules));
+    assertThat(outcome.exitCode()).isEqualTo(changesVersion ? 1 : 0);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "interpreter-upgrade-mixes-results", message = "results of two rates")
+  void fileThatMapOpensAndThatChangesDoesNotCommit() throws IOException {
+    writeInput("a", "x\ny\n");
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            def map(line):
+                with open("%1$s") as file: yield line, file.read()
+                with open("%1$s", "w") as file: file.write("7")
+            """
+                .formatted(writeFile("rate", "3")));
+    assertThat(runJob(job, "--reducers=0", "--split-size=2").exitCode())
+        .as("exit code for results of two rates")
+        .isNotZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"math.nan", "(1, math.nan)", "[{math.nan, 2.5}]"})
+  void nanOfTheMathModuleKeepsItsIdentity(String value) throws IOException {
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            import math
+            def map(line):
+                yield line, %1$s
+                yield line, float("nan")
+            def reduce(key, values): return [value in [%1$s] for value in values]
+            """
+                .formatted(value));
+    assertThat(computeParts(job)).containsExactly("x\ttrue\nx\tfalse\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"float('nan')", "'no cost'"})
+  @ExpectedFailure(bug = "python-nan-constant-loses-identity", message = "matches of the constant")
+  void ownNumberOrTextKeepsItsIdentity(String value) throws IOException {
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            MISSING = %s
+            def map(line): yield line, MISSING
+            def reduce(key, costs): return sum(cost is MISSING for cost in costs)
+            """
+                .formatted(value));
+    assertThat(computeParts(job)).as("matches of the constant").containsExactly("x\t1\n");
+  }
+
+  @Test
+  void valuesCanBeReadInBatchesThroughAnIterator() throws IOException {
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            from itertools import islice
+            def map(line): return [(line, cost) for cost in range(5)]
+            def reduce(key, values):
+                values = iter(values)
+                while batch := list(islice(values, 2)): yield sum(batch)
+            """);
+    assertThat(computeParts(job)).containsExactly("x\t1\nx\t5\nx\t4\n");
+  }
+
   @Test
   void runtimeThatDoesNotStartIsNotBlamedOnTheJob() throws IOException {
     Path job = writeFile("job.py", "import os; os._exit(1)\n");

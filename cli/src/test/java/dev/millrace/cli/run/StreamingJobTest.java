@@ -214,6 +214,19 @@ class StreamingJobTest extends LocalRunFixture {
         .contains("/normalize changed while the job ran");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "tee -a %s.js",
+        "cat; python3 - %s <<<'import sys; open(sys.argv[1], \"a\").write(\"done\")'",
+        "cat; bash -s %s <<<'echo done >>$1'"
+      })
+  void logThatACommandAppendsToIsNoProgram(String command) throws IOException {
+    writeInput("a", "c1\nc2\n");
+    String mapper = command.formatted(directory.resolve("audit"));
+    assertThat(computeParts("--mapper", mapper, "--split-size=3")).containsExactly("c1\t\nc2\t\n");
+  }
+
   @Test
   @ExpectedFailure(bug = "interpreter-upgrade-mixes-results", message = "results of two tables")
   void fileThatAProgramReadsAndThatChangesDoesNotCommit() throws IOException {

@@ -57,6 +57,7 @@ public final class InstalledPrograms {
         ShellSyntax.parseCommand(command).map(ShellSyntax::getSimpleCommands).orElse(List.of())) {
       String previousWord = "";
       boolean isWrapped = false;
+      boolean writesArguments = false;
       for (String quotedWord : simpleCommand.words()) {
         String word = expandVariables(ShellWords.removeQuotes(quotedWord), environment);
         try {
@@ -66,14 +67,17 @@ public final class InstalledPrograms {
           } else if ((previousWord.isEmpty() || isWrapped) && !word.contains("/")) {
             file = findExecutable(word, environment, workingDirectory).orElse(file);
           }
-          if (isInstalled(file, workingDirectory)) {
+          if (!writesArguments && isInstalled(file, workingDirectory)) {
             checkFile(file, previousWord);
           }
         } catch (IOException | InvalidPathException _) {
           // The word names no readable file, which the command reports if it needs one.
         }
         isWrapped |= previousWord.isEmpty() && WRAPPER.matcher(word).matches();
-        previousWord = word.startsWith("-") ? previousWord : word;
+        writesArguments |= previousWord.isEmpty() && word.equals("tee");
+        boolean readsScriptFromStdin =
+            word.equals("-") || (word.equals("-s") && previousWord.endsWith("sh"));
+        previousWord = word.startsWith("-") && !readsScriptFromStdin ? previousWord : word;
       }
     }
   }

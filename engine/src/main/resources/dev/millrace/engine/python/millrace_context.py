@@ -79,7 +79,9 @@ class Values:
 
     def __iter__(self):
         if self._started:
-            raise RuntimeError("values can be iterated only once; use values = list(values)")
+            raise RuntimeError(
+                "values can be iterated only once; use values = list(values), or values = iter(values) to read it in parts"
+            )
         self._started = True
         return self._iterator
 

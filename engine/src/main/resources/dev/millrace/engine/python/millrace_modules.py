@@ -26,7 +26,10 @@ class InstalledModules:
                 continue
             version = _get_attribute(name, "__version__")
             # Packages may be patched one host at a time.
-            self._record_file(path, version, is_host_specific=_is_package_file(path))
+            self._record_file(path, "", is_host_specific=_is_package_file(path))
+            if version:  # Under another name, because a module may set it in only some tasks.
+                alias = os.path.join(os.path.dirname(path), ".", os.path.basename(path))
+                self._record_file(alias, version, is_host_specific=_is_package_file(path))
             if not _is_package_file(path):
                 self._record_path_files(name, path)
             # The installer's list of a package's files stands for its submodules.

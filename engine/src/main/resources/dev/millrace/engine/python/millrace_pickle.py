@@ -19,6 +19,7 @@ _SET_OPCODES = re.compile(b"[%c%c]%b" % (_EMPTY_SET, _FROZENSET, pickle.MEMOIZE)
 _IDENTITY_HASHED_OPCODES = re.compile(
     b"%b|%b[\x7f\xff]\xf8" % (pickle.STACK_GLOBAL, pickle.BINFLOAT)
 )
+_NAN = pickle.BINFLOAT + b"\x7f\xf8"
 _VALUE_HASHED_TYPES = {str, int, bytes, bool, datetime.date, datetime.datetime}
 
 
@@ -40,6 +41,11 @@ def pickle_value(value):
         try:
             return _pickle_with(_CyclicSetSortingPickler, value)
         except RecursionError:  # The native pickler allows more depth.
+            pass
+    if 0xF8 in data and _NAN in data:  # The search for one byte is faster.
+        try:
+            return _pickle_with(_NanNamingPickler, value)
+        except RecursionError:
             pass
     if _STACK_GLOBAL in data and SENTINELS.may_occur_in(data):
         return _pickle_with(pickle.Pickler, value)
@@ -181,7 +187,21 @@ def _is_pickled_as_set(item):
     )
 
 
-class _RankingPickler(pickle._Pickler):  # The native pickler has no hook for sets.
+class _NanNamingPickler(pickle._Pickler):  # The native pickler has no hook for floats or sets.
+    """Writes math.nan and numpy.nan by name, because a copy would equal neither."""
+
+    def save_float(self, item):
+        if item != item:
+            for name in "math", "numpy":
+                if item is getattr(sys.modules.get(name), "nan", None):
+                    self.write(pickle.GLOBAL + name.encode() + b"\nnan\n")
+                    return
+        super().save_float(item)
+
+    dispatch = {**pickle._Pickler.dispatch, float: save_float}
+
+
+class _RankingPickler(_NanNamingPickler):
     def dump(self, value):
         self.value, self.ranks = value, None
         super().dump(value)
@@ -209,7 +229,7 @@ class _CyclicSetSortingPickler(_RankingPickler):
             self.save(element)
         self.write(pickle.ADDITEMS)
 
-    dispatch = {**pickle._Pickler.dispatch, set: save_set}
+    dispatch = {**_NanNamingPickler.dispatch, set: save_set}
 
 
 class _SetSortingPickler(_RankingPickler):
