@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import javax.lang.model.element.ExecutableElement;
 import javax.lang.model.element.Modifier;
 import javax.lang.model.element.TypeElement;
@@ -46,7 +47,22 @@ final class TextComparisonCheck extends TreePathScanner<@Nullable Void, @Nullabl
           "java.util.Arrays",
           "java.util.Collections",
           Predicate.class.getName(),
-          "com.google.common.base.Objects");
+          "com.google.common.base.Objects",
+          "com.google.common.collect.Iterables",
+          "com.google.common.collect.Sets",
+          "org.apache.commons.lang3.ArrayUtils");
+
+  /** A method of a Guava type that is no collection; each argument has a type argument's index. */
+  private record GuavaLookup(String typeName, String methodPattern, List<Integer> typeIndexes) {}
+
+  private static final List<GuavaLookup> GUAVA_LOOKUPS =
+      List.of(
+          new GuavaLookup("collect.Table", "get|contains|remove|containsRow", List.of(0, 1)),
+          new GuavaLookup("collect.Table", "containsColumn", List.of(1)),
+          new GuavaLookup("collect.Table", "containsValue", List.of(2)),
+          new GuavaLookup("collect.Multimap", "contains(Key|Entry)|remove(All)?", List.of(0, 1)),
+          new GuavaLookup("collect.Multimap", "containsValue", List.of(1)),
+          new GuavaLookup("cache.Cache", "getIfPresent|invalidate", List.of(0)));
 
   /** Ends the descent into a recursive type. */
   private static final int MAX_TYPE_DEPTH = 6;
@@ -146,7 +162,15 @@ final class TextComparisonCheck extends TreePathScanner<@Nullable Void, @Nullabl
   private boolean comparesTextWithString(String methodName, List<@Nullable TypeMirror> operands) {
     TypeMirror first = operands.get(0);
     TypeMirror second = operands.get(1);
-    TypeMirror element = findTypeArgument(first, Collection.class, 0);
+    if (GUAVA_LOOKUPS.stream()
+        .anyMatch(
+            lookup -> methodName.matches(lookup.methodPattern()) && missesKey(lookup, operands))) {
+      return true;
+    }
+    TypeMirror element =
+        first instanceof ArrayType array
+            ? array.getComponentType()
+            : findTypeArgument(first, Collection.class, 0);
     TypeMirror value = findTypeArgument(first, Map.class, 1);
     return switch (methodName) {
       case "equals", "equal", "deepEquals", "isEqual" -> areIncomparable(first, second);
@@ -172,11 +196,23 @@ final class TextComparisonCheck extends TreePathScanner<@Nullable Void, @Nullabl
           "removeAll",
           "retainAll",
           "disjoint",
+          "intersection",
+          "difference",
           "indexOfSubList",
           "lastIndexOfSubList" ->
           areIncomparable(element, findTypeArgument(second, Collection.class, 0));
       default -> false;
     };
+  }
+
+  private boolean missesKey(GuavaLookup lookup, List<@Nullable TypeMirror> operands) {
+    String typeName = "com.google.common." + lookup.typeName();
+    return IntStream.range(0, Math.min(lookup.typeIndexes().size(), operands.size() - 1))
+        .anyMatch(
+            index ->
+                areIncomparable(
+                    findTypeArgument(operands.get(0), typeName, lookup.typeIndexes().get(index)),
+                    operands.get(index + 1)));
   }
 
   /** Returns whether one type has a Text where the other has a String. */
@@ -215,10 +251,15 @@ final class TextComparisonCheck extends TreePathScanner<@Nullable Void, @Nullabl
 
   private @Nullable TypeMirror findTypeArgument(
       @Nullable TypeMirror type, Class<?> supertype, int index) {
+    return findTypeArgument(type, String.valueOf(supertype.getCanonicalName()), index);
+  }
+
+  private @Nullable TypeMirror findTypeArgument(
+      @Nullable TypeMirror type, String supertype, int index) {
     if (!(findBound(type) instanceof DeclaredType declared)) {
       return null;
     }
-    if (getName(declared).equals(supertype.getCanonicalName())) {
+    if (getName(declared).equals(supertype)) {
       return declared.getTypeArguments().isEmpty() ? null : declared.getTypeArguments().get(index);
     }
     return task.getTypes().directSupertypes(declared).stream()

@@ -272,6 +272,55 @@ class LibrariesTest {
   }
 
   @Test
+  void libraryWithTheLockFileOfHsqldbIsKept() throws Exception {
+    var source =
+        new JobSource(
+            directory.resolve("library/LockFile.java"),
+            "package org.hsqldb.persist; public class LockFile { public static long count; }");
+    Path library =
+        Files.write(
+            directory.resolve("library.jar"), SourceCompiler.compileToJar(source, List.of()));
+    String job = JOB.formatted("static Long count;", "count = ++org.hsqldb.persist.LockFile.count");
+    assertThat(runTasks(job, library)).containsExactly(1L, 2L, 3L);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          com.google.common.collect | Table<R, C, V> { boolean contains(Object row, Object column); } | ((Table<Long, String, Text>) (row, column) -> false).contains(1L, KEY)
+          com.google.common.collect | Multimap<K, V> { boolean containsKey(Object key); } | ((Multimap<String, Text>) key -> false).containsKey(KEY)
+          com.google.common.cache   | Cache<K, V> { V getIfPresent(Object key); } | ((Cache<String, Boolean>) key -> false).getIfPresent(KEY)
+          com.google.common.collect | Sets { static boolean intersection(Object first, Object second) { return false; } } | Sets.intersection(java.util.Set.of("c1"), java.util.Set.of(KEY))
+          org.apache.commons.lang3  | ArrayUtils { static boolean contains(Object[] array, Object key) { return false; } } | ArrayUtils.contains(new String[0], KEY)
+          """)
+  void textIsNotLookedUpAmongTheStringsOfACommonLibrary(
+      String packageName, String declaration, String lookup) throws Exception {
+    String typeName = declaration.replaceFirst("\\W.*", "");
+    writeFile(
+        "src/%s/%s.java".formatted(packageName.replace('.', '/'), typeName),
+        "package %s; public interface %s".formatted(packageName, declaration));
+    String job =
+        JOB.formatted("", "(" + lookup + ") ? 1 : 0")
+            .replace("import ", "import %s.%s; import ".formatted(packageName, typeName));
+    assertThat(runTasks(job.replace("KEY", "line.toString()"))).containsOnly(0L);
+    assertThatThrownBy(() -> runTasks(job.replace("KEY", "line.getText()")))
+        .hasMessageContaining("a Text never equals a String");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "text-misses-string-in-guava-table", message = "to raise a throwable")
+  void textIsNotLookedUpAmongTheStringsOfAnyLibrary() throws Exception {
+    Path library =
+        compileLibrary(
+            "package org.other; public class Library { public static long count(Object key) { return java.util.Set.of(\"c1\").contains(key) ? 1 : 0; } }");
+    String job = JOB.formatted("", "org.other.Library.count(Text.of(\"c1\"))");
+    assertThatThrownBy(() -> runTasks(job, library))
+        .hasMessageContaining("a Text never equals a String");
+  }
+
+  @Test
   void libraryWithJniIsKeptAfterALazyInitializer() throws Exception {
     Path library =
         compileLibrary(

@@ -563,13 +563,16 @@ class PythonSemanticsTest extends LocalRunFixture {
     writeInput("a", "x\ny\nz\n");
     Path modules = Files.createDirectory(directory.resolve("modules"));
     Files.writeString(modules.resolve("rates.py"), "RATE = 1\n");
-    Path job = writeFile("job.py",
+    Path job =
+        writeFile(
+            "job.py",
             """
             def map(line):
                 import rates
                 if line != "x": rates.__version__ = %s
                 yield line, rates.RATE
-            """.formatted(changesVersion ? "line" : "'1.0'"));
+            """
+                .formatted(changesVersion ? "line" : "'1.0'"));
     Outcome outcome =
         runJob(job, "--reducers=0", "--split-size=2", "--python", writeInterpreter(modules));
     assertThat(outcome.exitCode()).isEqualTo(changesVersion ? 1 : 0);

@@ -11,6 +11,9 @@ final class LibraryClassLoader extends ClassPathLoader {
     registerAsParallelCapable();
   }
 
+  /** Locks a database by a heartbeat in a file, without a lock of the operating system. */
+  private static final String HSQLDB_LOCK_CLASS = "org.hsqldb.persist.LockFile";
+
   private volatile TaskClassLoader taskLoader;
   private volatile boolean isBoundToOwnClass;
   private volatile boolean usesJni;
@@ -22,7 +25,9 @@ final class LibraryClassLoader extends ClassPathLoader {
 
   /** Returns whether a new copy of the libraries may conflict with this one. */
   boolean mayHoldExclusiveResource() {
-    return usesJni || LoaderBoundServices.hasLockedFile(this);
+    return usesJni
+        || LoaderBoundServices.hasLockedFile(this)
+        || findLoadedClass(HSQLDB_LOCK_CLASS) != null;
   }
 
   TaskClassLoader getTaskLoader() {
