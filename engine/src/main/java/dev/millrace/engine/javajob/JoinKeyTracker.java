@@ -4,11 +4,14 @@ import dev.millrace.api.Counter;
 import dev.millrace.api.Emitter;
 import dev.millrace.api.Mapper;
 import dev.millrace.api.Text;
+import dev.millrace.api.TextAccess;
 import dev.millrace.engine.codec.DataType;
 import dev.millrace.engine.codec.TextComponent;
 import dev.millrace.engine.program.InputTally;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.StageSettings;
+import dev.millrace.engine.table.TextColumn;
+import dev.millrace.engine.table.TextSpellings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -24,11 +27,24 @@ final class JoinKeyTracker implements Mapper<Object, Object, Object>, Emitter<Ob
   private static final class Candidate {
     final TextComponent column;
     final TextComponent keyComponent;
+
+    // These describe the emitted keys, which omit the records that the mapper drops.
+    final TextSpellings spellings = new TextSpellings();
+    boolean hasTrailingZero;
     boolean hasMatched;
 
     Candidate(TextComponent column, TextComponent keyComponent) {
       this.column = column;
       this.keyComponent = keyComponent;
+    }
+
+    void observeKey(Text text) {
+      byte[] bytes = TextAccess.getBytes(text);
+      int start = TextAccess.getStart(text);
+      int end = TextAccess.getEnd(text);
+      spellings.observeCell(bytes, start, end);
+      hasTrailingZero |= TextColumn.isNoncanonicalNumber(bytes, start, end);
+      hasMatched = true;
     }
   }
 
@@ -99,7 +115,9 @@ final class JoinKeyTracker implements Mapper<Object, Object, Object>, Emitter<Ob
       if (candidate.hasMatched) {
         tally.copySpellings(
             InputTally.qualifyColumnName(candidate.column.columnName(), inputSettings),
-            "that each input copies to " + candidate.keyComponent.type().name() + " of the join");
+            "that each input copies to " + candidate.keyComponent.type().name() + " of the join",
+            candidate.hasTrailingZero,
+            candidate.spellings.getNoncanonicalTypeMask());
       }
     }
   }
@@ -114,8 +132,11 @@ final class JoinKeyTracker implements Mapper<Object, Object, Object>, Emitter<Ob
       if (columnText == null || keyText == null) {
         continue;
       }
-      if (hasEqualContent(columnText, keyText)) {
-        candidate.hasMatched = true;
+      Text text = toText(keyText);
+      if (columnText instanceof String string
+          ? text.contentEquals(string)
+          : text.equals(columnText)) {
+        candidate.observeKey(text);
       } else {
         candidates.remove(index);
       }
@@ -127,13 +148,7 @@ final class JoinKeyTracker implements Mapper<Object, Object, Object>, Emitter<Ob
     return Objects.requireNonNull(output).getCounter(name);
   }
 
-  private static boolean hasEqualContent(Object first, Object second) {
-    if (first instanceof Text text && second instanceof String string) {
-      return text.contentEquals(string);
-    }
-    if (first instanceof String string && second instanceof Text text) {
-      return text.contentEquals(string);
-    }
-    return first.equals(second);
+  private static Text toText(Object textOrString) {
+    return textOrString instanceof Text text ? text : Text.of((String) textOrString);
   }
 }

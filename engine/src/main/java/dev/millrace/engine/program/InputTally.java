@@ -72,18 +72,25 @@ public final class InputTally {
     mergeMask(noncanonicalTypeMasks, name, noncanonicalTypeMask);
   }
 
-  /** Adds the spellings of the column {@code sourceName} to those of {@code targetName}. */
-  public void copySpellings(String sourceName, String targetName) {
+  /**
+   * Adds the spellings of the column {@code sourceName} to those of {@code targetName}, which
+   * received some of its texts.
+   *
+   * @param hasTrailingZero whether one of those texts is a number such as {@code 123.0}
+   * @param noncanonicalTypeMask that of the {@code TextSpellings} of those texts
+   */
+  public void copySpellings(
+      String sourceName, String targetName, boolean hasTrailingZero, int noncanonicalTypeMask) {
     if (normalizedNumberColumns.contains(sourceName)) {
       addNormalizedNumberColumn(targetName);
     }
-    if (trailingZeroColumns.contains(sourceName)) {
+    if (hasTrailingZero && trailingZeroColumns.contains(sourceName)) {
       addTrailingZeroColumn(targetName);
     }
     addSpellings(
         targetName,
         storedTypeMasks.getOrDefault(sourceName, 0),
-        noncanonicalTypeMasks.getOrDefault(sourceName, 0));
+        noncanonicalTypeMask & noncanonicalTypeMasks.getOrDefault(sourceName, 0));
   }
 
   public Map<String, Integer> getStoredTypeMasks() {

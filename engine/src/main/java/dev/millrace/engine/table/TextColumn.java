@@ -56,22 +56,27 @@ public abstract class TextColumn extends BatchColumn {
     int start = TextAccess.getStart(text);
     int end = TextAccess.getEnd(text);
     getSpellings().observeCell(bytes, start, end);
+    if (isNoncanonicalNumber(bytes, start, end)) {
+      observeNumberText(NumberText.TRAILING_ZERO);
+    }
+  }
+
+  /** Returns whether a text is a number with an exponent, or with a fraction that ends with 0. */
+  public static boolean isNoncanonicalNumber(byte[] bytes, int start, int end) {
     int digitsStart = start < end && bytes[start] == '-' ? start + 1 : start;
     int integerEnd = Numbers.skipDigits(bytes, digitsStart, end);
     if (integerEnd == digitsStart || integerEnd == end) {
-      return;
+      return false;
     }
     int fractionEnd =
         bytes[integerEnd] == '.' ? Numbers.skipDigits(bytes, integerEnd + 1, end) : integerEnd;
-    if (fractionEnd == end
+    return fractionEnd == end
         ? bytes[end - 1] == '0'
         : ((bytes[fractionEnd] | 0x20) == 'e'
             && EXPONENT
                 .matcher(
                     new String(bytes, integerEnd, end - integerEnd, StandardCharsets.ISO_8859_1))
-                .matches())) {
-      observeNumberText(NumberText.TRAILING_ZERO);
-    }
+                .matches());
   }
 
   /** Returns a number with a decimal point and without grouping. */

@@ -292,6 +292,42 @@ final class MixedFormatsTest {
     assertThat(tester.runPipeline().get("joined").getRows()).containsExactly("true");
   }
 
+  static class JoinFirstRow extends JoinTexts {
+    private boolean hasEmitted;
+
+    @Override
+    public void mapRight(TextRow row, Emitter<String, Void> output) {
+      if (!hasEmitted) {
+        output.emit(row.value(), null);
+      }
+      hasEmitted = true;
+    }
+  }
+
+  static class JoinFilteredInputs implements Pipeline {
+    @Override
+    public void define(Graph graph) {
+      graph
+          .addJoin("joined", JoinFirstRow.class, graph.getInput(), graph.getInput("right"))
+          .publish();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "DATE '2027-01-07' | 2027-01-07 | Total 2027",
+        "123 | 123 | 1.0",
+        "true | true | no"
+      })
+  void rowThatTheMapperDropsDoesNotFailAJoin(String expression, String cell, String droppedCell)
+      throws Exception {
+    JobTester tester =
+        createJoinTester(JoinFilteredInputs.class, expression, toCsv(cell + "\n" + droppedCell));
+    assertThat(tester.runPipeline().get("joined").getRows()).containsExactly(cell);
+  }
+
   static class CopyTexts implements Mapper<TextRow, String, TextRow> {
     @Override
     public void map(TextRow row, Emitter<String, TextRow> output) {
