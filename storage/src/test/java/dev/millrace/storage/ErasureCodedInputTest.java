@@ -165,7 +165,11 @@ class ErasureCodedInputTest {
     var configuration = new Configuration();
     configuration.setLong("dfs.blocksize", 1 << 20);
     try (var client = new DFSClient(URI.create(file.toString()), configuration)) {
-      while (client.datanodeReport(DatanodeReportType.LIVE).length < 3) {
+      // A registered DataNode receives no block before its first heartbeat has reported its space.
+      while (Arrays.stream(client.datanodeReport(DatanodeReportType.LIVE))
+              .filter(dataNode -> dataNode.getRemaining() > 0)
+              .count()
+          < 3) {
         Thread.sleep(50);
       }
       client.enableErasureCodingPolicy(POLICY_NAME);
@@ -175,6 +179,8 @@ class ErasureCodedInputTest {
       }
       assertThat(client.getFileInfo(file.path()).isErasureCoded()).isTrue();
     }
+    int dataBlockCount = Math.ceilDiv(content.length, 1 << 20);
+    HdfsProcesses.awaitLocationCount(file, dataBlockCount + Math.ceilDiv(dataBlockCount, 2));
   }
 
   private static byte[] readFromStartOffset(Storage storage, InputFile file) throws IOException {

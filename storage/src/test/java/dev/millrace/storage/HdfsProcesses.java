@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.protocol.transport.LoopbackPorts;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.DFSClient;
 
 /** HDFS daemons on loopback, run from the class path of the local-hdfs module. */
 public final class HdfsProcesses implements AutoCloseable {
@@ -88,6 +91,21 @@ public final class HdfsProcesses implements AutoCloseable {
         return;
       } catch (StorageUnavailableException e) {
         Thread.sleep(100);
+      }
+    }
+  }
+
+  /**
+   * Waits until the NameNode lists {@code minCount} locations over all blocks of {@code file}. It
+   * closes a file once each block is readable, which may precede the other DataNodes' reports.
+   */
+  static void awaitLocationCount(StoragePath file, int minCount) throws Exception {
+    try (var client = new DFSClient(URI.create(file.toString()), new Configuration())) {
+      while (client.getLocatedBlocks(file.path(), 0, Long.MAX_VALUE).getLocatedBlocks().stream()
+              .mapToInt(block -> block.getLocations().length)
+              .sum()
+          < minCount) {
+        Thread.sleep(10);
       }
     }
   }

@@ -313,6 +313,8 @@ class HdfsStorageTest extends StorageContract {
       assertThat(failure)
           .isExactlyInstanceOf(StorageException.class)
           .hasMessageContaining("marked it corrupt");
+    } finally {
+      storage.deleteRecursively(file); // A lost block can keep a restarted NameNode in safe mode.
     }
   }
 
@@ -431,6 +433,7 @@ class HdfsStorageTest extends StorageContract {
     String content = "0123456789".repeat(500_000);
     InputFile file =
         InputManifest.pinInputs(storage, List.of(writeFile("large", content))).files().getFirst();
+    HdfsProcesses.awaitLocationCount(file.path(), 2 * Math.ceilDiv(content.length(), 1 << 20));
     HdfsProcesses.writeSiteFile(
         configuration,
         Map.of("dfs.client.read.shortcircuit", "false", "dfs.client.socket-timeout", "600000"));

@@ -30,7 +30,9 @@ class TaskTimeoutTest extends LocalRunFixture {
         writeFile(
             "slow.py",
             """
-            import time
+            import os, time
+
+            open(f"{os.environ['MARKER_PREFIX']}{os.getpid()}", "w").close()
 
             def map(line):
                 time.sleep(0.02)
@@ -39,7 +41,26 @@ class TaskTimeoutTest extends LocalRunFixture {
             def reduce(key, values):
                 return sum(time.sleep(0.02) or value for value in values)
             """);
-    assertThat(computeParts(job, "--task-timeout=2s")).containsExactly("20\t150\n");
+    assertThat(computeParts(job, "--task-timeout=2s", "--python", writeInterpreter()))
+        .containsExactly("20\t150\n");
+  }
+
+  /** Reports progress until the job is imported, because Python may take seconds to start. */
+  private Path writeInterpreter() throws IOException {
+    Path interpreter =
+        writeFile(
+            "python",
+            """
+            #!/bin/sh
+            export MARKER_PREFIX="$0-imported-"
+            while [ ! -e "$MARKER_PREFIX$$" ] && kill -0 $$; do
+              echo reporter:status:starting >&2
+              sleep 0.1
+            done >/dev/null &
+            exec python3 "$@"
+            """);
+    assertThat(interpreter.toFile().setExecutable(true)).isTrue();
+    return interpreter;
   }
 
   private Path writeJavaJob() throws IOException {

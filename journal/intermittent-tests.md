@@ -1,0 +1,13 @@
+# Tests that could fail by timing
+
+A model read the tests that use HDFS, processes, threads or timeouts, and looped the suspects on a machine with two to three runnable threads for each core.
+No limit was raised, and no assertion was dropped. [The test of a killed DataNode](bug-killed-datanode-test-times-out.md) has its own file.
+
+| Test | Cause | Evidence | Fix |
+|---|---|---|---|
+| `TaskTimeoutTest#eachRecordAndValueOfAPythonJobIsProgress` | The start of Python counts against the timeout of 2 s. Through a pyenv shim it took 0.5 to 1.1 s under load | Failed once in a loaded CI run, and with a `python3` that first sleeps for 2.5 s | A wrapper reports progress until the job is imported. The test passes with that `python3`, and still fails if records report no progress |
+| `ErasureCodedInputTest`, all methods | The NameNode closes a striped file once its data is readable. The test could damage one block before the third DataNode had reported its own | 1 of 5 tests failed with one DataNode's reports delayed by 8 s | The test waits for every location, and before the write for each DataNode's first heartbeat |
+| `HdfsStorageTest#readsAroundAPausedDataNode` | The paused DataNode could be the only one that had reported a block | With the same delay, the read blocked for over a minute | The test waits for both replicas of each block |
+| `HdfsStorageTest#outagesAreTransientAndNeverLookLikeLostData` | A restarted NameNode leaves safe mode with at most one lost block, and `truncatedReplicasFailPermanently` left one | By reading only | That test deletes its file |
+
+Delaying the reports of all DataNodes equally shows none of these races, because they then report at the same moments.
