@@ -216,15 +216,49 @@ public final class Backfill {
                   .formatted(output, sibling));
         }
       }
-      // An empty ancestor confirms nothing, because a failed job may have left it.
-      if (isBackfilled(path.getName(), settings)
-          && !storage.exists(output)
-          && !mayHoldRows(storage, path, /* countsStaging= */ true)) {
+      if (isBackfilled(path.getName(), settings) && isNewPartition(storage, path, output)) {
         checkSiblings(storage, path, siblings);
         IncompleteNames.checkNewPartition(storage, path, siblings);
       }
     }
     checkNoOtherSpelling(storage, output, /* concurrentPartitions= */ "");
+  }
+
+  /**
+   * An empty ancestor of {@code output} confirms nothing, because a failed job may have left it.
+   */
+  private static boolean isNewPartition(Storage storage, StoragePath partition, StoragePath output)
+      throws StorageException {
+    return !storage.exists(output) && !mayHoldRows(storage, partition, /* countsStaging= */ true);
+  }
+
+  /** Returns whether a job backfills {@code name}, and {@code siblingName} has another column. */
+  public static boolean hasOtherColumn(
+      String name, String siblingName, Map<String, String> settings) {
+    return isBackfilled(name, settings) && !getColumn(name).equals(getColumn(siblingName));
+  }
+
+  /**
+   * Throws if {@code output} adds a partition beside one of {@code otherColumnUris}, which other
+   * jobs are writing.
+   */
+  public static void checkNoOtherColumn(
+      Storage storage, StoragePath output, List<String> otherColumnUris) throws StorageException {
+    for (String uri : otherColumnUris) {
+      StoragePath sibling = StoragePath.parse(uri);
+      for (StoragePath path = output; path.isPartition(); path = path.getParent()) {
+        if (path.getParent().equals(sibling.getParent()) && isNewPartition(storage, path, output)) {
+          throw createLayoutError(path, sibling);
+        }
+      }
+    }
+  }
+
+  private static IllegalArgumentException createLayoutError(
+      StoragePath partition, StoragePath sibling) {
+    return new IllegalArgumentException(
+        "The new partition %s could repeat rows of %s; name the table's own partition columns. If the two are unrelated, create the output directory and pass --overwrite"
+            .formatted(partition, sibling));
   }
 
   /**
@@ -286,9 +320,7 @@ public final class Backfill {
                   && (TABLE_FILE.matcher(name).matches()
                       ? isFirstWithRows
                       : siblings.isEmpty() && partition.getParent().isPartition()))) {
-        throw new IllegalArgumentException(
-            "The new partition %s could repeat rows of %s; name the table's own partition columns. If the two are unrelated, create the output directory and pass --overwrite"
-                .formatted(partition, entry.path()));
+        throw createLayoutError(partition, entry.path());
       }
     }
   }

@@ -208,6 +208,45 @@ class CommitIT {
   }
 
   @Test
+  void aBackfillNeedsThePartitionColumnOfAnActiveJob() throws IOException {
+    Path gate = directory.resolve("gate");
+    Path source =
+        Files.writeString(
+            directory.resolve("rows.py"),
+            """
+            import os, time
+            OUTPUT_COLUMNS = {"dt": str, "country": str, "cost": int}
+            def map(line):
+                while not os.path.exists("%s"):
+                    time.sleep(0.02)
+                yield ("1", "US"), 5
+            """
+                .formatted(gate));
+    Path input = Files.writeString(directory.resolve("input"), "a\n");
+    List<Object> job = List.of("run", source, "--input", input, "--reducers=0", "--detach");
+    Path table = directory.resolve("table");
+    String activeId = "backfill-" + UUID.randomUUID();
+    ClusterClient client = SharedCluster.getClient();
+    client
+        .runCommand(
+            job, "--job-id", activeId, "--partition-by=country", "--output", table + "/country=US")
+        .requireSuccess();
+
+    CommandResult result;
+    try {
+      result =
+          client.runCommand(
+              job, "--partition-by=dt,country", "--output", table + "/dt=1/country=US");
+    } finally {
+      Files.createFile(gate);
+    }
+    client.runCommand("wait", activeId).requireSuccess();
+
+    assertThat(result.stderr()).contains("could repeat rows of");
+    assertThat(table.resolve("dt=1")).doesNotExist();
+  }
+
+  @Test
   void refusesRowsThatCannotFitBeforeAnyStageRuns() throws IOException {
     Path job = writeJob(TIERS);
     assertRefused(List.of(job, "--class", "Count"), "table/dt=d1", "pass --partition-by dt");

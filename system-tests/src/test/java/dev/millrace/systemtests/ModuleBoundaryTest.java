@@ -103,12 +103,13 @@ class ModuleBoundaryTest {
         .should()
         .accessTargetWhere(
             describe(
-                "it is in storage, and not the pure formatPartName, getStagePrefix or buildTaskSettings",
+                "it is in storage, and not the pure formatPartName, getStagePrefix, buildTaskSettings or hasOtherColumn",
                 access ->
                     access.getTargetOwner().getPackageName().equals("dev.millrace.storage")
                         && !access
                             .getName()
-                            .matches("formatPartName|getStagePrefix|buildTaskSettings")))
+                            .matches(
+                                "formatPartName|getStagePrefix|buildTaskSettings|hasOtherColumn")))
         .check(CLASSES);
   }
 

@@ -76,8 +76,7 @@ final class CommittingRun {
       storage.deleteRecursively(getBadRecordDirectory());
     }
     try { // No coordinator has kept another job from committing the partition meanwhile.
-      Backfill.checkNoOtherSpelling(
-          storage, layout.outputDirectory(), /* concurrentPartitions= */ "");
+      Backfill.checkNoDuplicate(storage, layout.outputDirectory(), job.settings.values());
     } catch (IllegalArgumentException e) {
       throw new StorageException(String.valueOf(e.getMessage()), e);
     }

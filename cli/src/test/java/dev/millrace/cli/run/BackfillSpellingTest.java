@@ -163,18 +163,24 @@ class BackfillSpellingTest extends LocalRunFixture {
 
   @Test
   void failsIfAnotherSpellingIsCommittedWhileItRuns() throws IOException {
-    assertFailsAfterConcurrentCommit("int", "7", "07");
+    assertFailsAfterConcurrentCommit("int", "7", "part=07", "would repeat the partition");
+  }
+
+  @Test
+  void failsIfAPartitionOfAnotherColumnIsCommittedWhileItRuns() throws IOException {
+    assertFailsAfterConcurrentCommit("int", "7", "site=a", "could repeat rows of");
   }
 
   @Test
   @ExpectedFailure(bug = "concurrent-backfills-repeat-partition", message = "exit code")
   void failsIfAnotherSpellingOfADecimalIsCommittedWhileItRuns() throws IOException {
-    assertFailsAfterConcurrentCommit("java.math.BigDecimal", "0.1", "0.10");
+    assertFailsAfterConcurrentCommit(
+        "java.math.BigDecimal", "0.1", "part=0.10", "would repeat the partition");
   }
 
   /** The job's map moves the other partition into the table, after it has emitted its row. */
-  private void assertFailsAfterConcurrentCommit(String type, String value, String otherSpelling)
-      throws IOException {
+  private void assertFailsAfterConcurrentCommit(
+      String type, String value, String otherName, String message) throws IOException {
     Path other = createTable("_other").resolve("_other");
     Path job = writeJob(type, value);
     Files.writeString(
@@ -183,14 +189,14 @@ class BackfillSpellingTest extends LocalRunFixture {
             .replace(
                 "output.emit(null, row);",
                 "output.emit(null, row); new java.io.File(\"%s\").renameTo(new java.io.File(\"%s\"));"
-                    .formatted(other, other.resolveSibling("part=" + otherSpelling))));
+                    .formatted(other, other.resolveSibling(otherName))));
     output = other.resolveSibling("part=" + value);
 
     Outcome outcome = runJob(job, "--partition-by=part", "--reducers=0");
 
     assertThat(outcome.exitCode()).as("exit code").isEqualTo(1);
-    assertThat(outcome.stderr()).contains("would repeat the partition");
-    assertThat(listNames(other.getParent())).containsExactly("part=" + otherSpelling);
+    assertThat(outcome.stderr()).contains(message);
+    assertThat(listNames(other.getParent())).containsExactly(otherName);
   }
 
   private Path createTable(String partition) throws IOException {

@@ -230,8 +230,9 @@ public final class StorageOperationRunner {
     }
     try {
       if (!plan.getConcurrentPartitions().isEmpty()) {
-        Backfill.checkNoOtherSpelling(
-            storage, StoragePath.parse(plan.getOutputUri()), plan.getConcurrentPartitions());
+        StoragePath output = StoragePath.parse(plan.getOutputUri());
+        Backfill.checkNoOtherColumn(storage, output, plan.getOtherColumnUrisList());
+        Backfill.checkNoOtherSpelling(storage, output, plan.getConcurrentPartitions());
       }
     } catch (IllegalArgumentException e) {
       return new StorageResult.Failed(String.valueOf(e.getMessage()));

@@ -1,7 +1,10 @@
 package dev.millrace.coordinator.core.job;
 
+import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.storage.Backfill;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -9,9 +12,10 @@ import java.util.TreeSet;
 final class ConcurrentPartitions {
   private ConcurrentPartitions() {}
 
-  /** Returns the {@code concurrent_partitions} of a job's plan. All URIs are canonical. */
-  static String joinNames(String outputUri, List<String> otherUris) {
-    String[] output = outputUri.split("/");
+  /** Returns {@code plan} with the partitions that {@code otherUris}, which are canonical, name. */
+  static JobPlan addToPlan(JobPlan plan, Map<String, String> settings, List<String> otherUris) {
+    String[] output = plan.getOutputUri().split("/");
+    Set<String> otherColumnUris = new TreeSet<>();
     Set<String> names = new TreeSet<>();
     for (String otherUri : otherUris) {
       String[] other = otherUri.split("/");
@@ -21,8 +25,14 @@ final class ConcurrentPartitions {
           && output[index].contains("=")
           && other[index].contains("=")) {
         names.add(other[index]);
+        if (Backfill.hasOtherColumn(output[index], other[index], settings)) {
+          otherColumnUris.add(String.join("/", Arrays.copyOf(other, index + 1)));
+        }
       }
     }
-    return String.join("/", names);
+    return plan.toBuilder()
+        .setConcurrentPartitions(String.join("/", names))
+        .addAllOtherColumnUris(otherColumnUris)
+        .build();
   }
 }

@@ -279,9 +279,8 @@ public final class JobAdmission {
     List<String> otherUris = new ArrayList<>(candidate.committedJobIdsByOutput().keySet());
     candidatePlans.values().forEach(other -> otherUris.add(other.getOutputUri()));
     state.getActiveJobs().forEach(job -> otherUris.add(job.getPlan().getOutputUri()));
-    return plan.toBuilder()
-        .setConcurrentPartitions(ConcurrentPartitions.joinNames(plan.getOutputUri(), otherUris))
-        .build();
+    return ConcurrentPartitions.addToPlan(
+        plan, candidate.request().getProgram().getSettingsMap(), otherUris);
   }
 
   private void runListing(
