@@ -9,5 +9,6 @@ No limit was raised, and no assertion was dropped. [The test of a killed DataNod
 | `ErasureCodedInputTest`, all methods | The NameNode closes a striped file once its data is readable. The test could damage one block before the third DataNode had reported its own | 1 of 5 tests failed with one DataNode's reports delayed by 8 s | The test waits for every location, and before the write for each DataNode's first heartbeat |
 | `HdfsStorageTest#readsAroundAPausedDataNode` | The paused DataNode could be the only one that had reported a block | With the same delay, the read blocked for over a minute | The test waits for both replicas of each block |
 | `HdfsStorageTest#outagesAreTransientAndNeverLookLikeLostData` | A restarted NameNode leaves safe mode with at most one lost block, and `truncatedReplicasFailPermanently` left one | By reading only | That test deletes its file |
+| `SeveralDisksTest#taskTimeoutHoldsForAnAttemptThatCannotStartOnABlockedDisk`, and any test that closes a worker | A disk probe that outlasts the worker's `close` creates a file while JUnit deletes the `@TempDir` | Failed 1 of about 20 runs with `DirectoryNotEmptyException`. A thread that imitates the probe failed 8 of 20 tests | `RetryingTempDirDeletion` repeats the deletion for up to 2 s in every module. The imitation then failed 0 of 400 |
 
 Delaying the reports of all DataNodes equally shows none of these races, because they then report at the same moments.
