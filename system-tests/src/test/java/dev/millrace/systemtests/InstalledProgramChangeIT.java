@@ -140,6 +140,7 @@ class InstalledProgramChangeIT {
         import os, sys
         sys.path.insert(0, os.path.dirname(os.path.realpath(__file__)))
         import rates
+        with open(os.path.realpath(rates.__file__)) as file: file.read()
 
         def map(line):
             yield "c1", rates.RATE

@@ -181,6 +181,7 @@ class LibrariesTest {
         "count++; if (context == null) return;",
         "if (++count % 1000 == 0) System.err.println(count);",
         "if ((count++ & 1023) == 1023) System.err.println(count);",
+        "if (count++ < 10) System.err.println(count);",
         "long id = count++; if (context == null) return;",
         "count += 2; if (limit > 5) return;"
       })

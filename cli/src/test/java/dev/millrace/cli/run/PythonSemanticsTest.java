@@ -436,6 +436,73 @@ class PythonSemanticsTest extends LocalRunFixture {
   }
 
   @Test
+  void reduceMayReadACachedPropertyOfAConstant() throws IOException {
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            from functools import cached_property
+            class Tier:
+                @cached_property
+                def cents(self): return 5
+            GOLD = Tier()
+            def map(line): return [(line, GOLD)] * 2
+            def reduce(key, tiers): return sum(tier.cents for tier in tiers)
+            """);
+    assertThat(computeParts(job)).containsExactly("x\t10\n");
+  }
+
+  @Test
+  void mapMayReplaceItsOwnCacheFile() throws IOException {
+    writeInput("a", "x\ny\n");
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            import os
+            def map(line):
+                with open("%1$s") as file: cache = file.read()
+                with open("%1$s.new", "w") as file: file.write(cache + line)
+                os.replace("%1$s.new", "%1$s")
+                yield line, 1
+            """
+                .formatted(writeFile("cache", "")));
+    assertThat(computeParts(job, "--reducers=0", "--split-size=2")).containsExactly("x\t1\n", "y\t1\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "(Decimal(1), {'a', 'b'}) | 0",
+        "create_parent()          | 2"
+      })
+  void valueWithASetNeedsFewPassesOfTheSlowPickler(String value, int passCount)
+      throws IOException {
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            import millrace_pickle
+            from decimal import Decimal
+            class Node: pass
+            def create_parent():
+                parent = Node()
+                parent.children = {Node(), Node()}
+                for child in parent.children: child.parent = parent
+                return parent
+            def map(line):
+                passes = []
+                dump = millrace_pickle._SetSortingPickler.dump
+                millrace_pickle._SetSortingPickler.dump = lambda self, item: (passes.append(1), dump(self, item))
+                millrace_pickle.pickle_value(%s)
+                yield line, len(passes)
+            """
+                .formatted(value));
+    assertThat(computeParts(job, "--reducers=0")).containsExactly("x\t" + passCount + "\n");
+  }
+
+  @Test
   void constantWithTextIsCopied() throws IOException {
     Path job =
         writeFile(

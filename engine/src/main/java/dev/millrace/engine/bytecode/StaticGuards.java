@@ -45,7 +45,8 @@ public final class StaticGuards {
           }
           hasDuplicate = false;
         }
-        case ConstantInstruction _, ConvertInstruction _, LoadInstruction _ -> {}
+        case ConstantInstruction constant when !isLimit(constant) -> {}
+        case ConvertInstruction _, LoadInstruction _ -> {}
         case Instruction instruction when !ARITHMETIC.contains(instruction.opcode()) -> {
           if (isCondition(instruction)) {
             names.addAll(operandNames);
@@ -56,6 +57,11 @@ public final class StaticGuards {
         default -> {}
       }
     }
+  }
+
+  /** As in {@code if (warningCount++ < 10)}. */
+  private static boolean isLimit(ConstantInstruction constant) {
+    return constant.constantValue() instanceof Number number && number.longValue() > 1;
   }
 
   private static boolean isCondition(Instruction instruction) {

@@ -117,9 +117,8 @@ final class BackgroundChecks {
   }
 
   private void checkStages(Body body) {
-    checkStages(
-        body,
-        syntax.hasPredicate(body.start(), body.end()) && !discardsErrors(body.start(), body.end()));
+    boolean hasStderr = !discardsErrors(body.start(), body.end());
+    checkStages(body, hasStderr, hasStderr && syntax.hasPredicate(body.start(), body.end()));
   }
 
   /**
@@ -128,12 +127,14 @@ final class BackgroundChecks {
    * @param checksLastCommand whether a simple command needs its own check, because a test beside it
    *     would excuse its status 1. Nothing may follow it in its shell, as it moves to a subshell
    */
-  private void checkStages(Body body, boolean checksLastCommand) {
+  private void checkStages(Body body, boolean checksFunctions, boolean checksLastCommand) {
     List<Command> stages =
         body.lastPipelines().isEmpty() ? List.of() : body.lastPipelines().getLast();
     for (Command stage : stages) {
-      stage.bodies().forEach(inner -> checkStages(inner, checksLastCommand && !isLoop(stage)));
-      checkFunction(stage);
+      stage.bodies().forEach(inner -> checkStages(inner, checksFunctions, checksLastCommand && !isLoop(stage)));
+      if (checksFunctions) {
+        checkFunction(stage);
+      }
       if (stages.size() > 1
           ? !syntax.isDrainedGroup(stages.getFirst())
           : checksLastCommand && runsProgram(stage)) {
@@ -147,12 +148,12 @@ final class BackgroundChecks {
    */
   private void checkFunction(Command call) {
     List<Command> definitions = syntax.listDefinitions(call);
-    if (definitions.size() == 1 && !discardsErrors(call.start(), call.end())) {
+    if (definitions.size() == 1 && !discardsErrors(definitions.getFirst().start(), definitions.getFirst().end())) {
       String name = call.words().getFirst();
       Pattern mention = Pattern.compile("(?<![\\w./-])" + Pattern.quote(name) + "(?![\\w./-])");
       int callCount = checkedCallCountsByName.merge(name, 1, Integer::sum);
       if (callCount + 1 == mention.matcher(text).results().count() && !name.matches(".*[$`].*")) {
-        definitions.getFirst().bodies().forEach(inner -> checkStages(inner, false));
+        definitions.getFirst().bodies().forEach(inner -> checkStages(inner, true, false));
       }
     }
   }
@@ -163,6 +164,7 @@ final class BackgroundChecks {
 
   private boolean runsProgram(Command command) {
     return !command.words().isEmpty()
+        && command.words().stream().noneMatch(word -> word.matches("(?is).*grep.*"))
         && !syntax.hasPredicate(command.start(), command.end())
         && !syntax.runsCommand(command.start(), command.end(), SHELL_CONTROL);
   }

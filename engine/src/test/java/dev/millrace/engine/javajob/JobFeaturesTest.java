@@ -276,6 +276,26 @@ class JobFeaturesTest {
     assertThat(result.counters()).as("discount of one result").containsEntry("MAP discount", 20L);
   }
 
+  static class IndexedLoad extends Concatenation {
+    private static List<Object> loadCampaigns(JobContext context) {
+      return context.loadSideFile("campaigns", _ -> new ArrayList<>());
+    }
+
+    @Override
+    public void setUp(JobContext context) {
+      Object campaign = new Object();
+      loadCampaigns(context).add(campaign);
+      context.getCounter("matches").add(loadCampaigns(context).contains(campaign) ? 1 : 0);
+    }
+  }
+
+  @Test
+  void twoLoadsOfASideFileShareALazyIndex() {
+    JobResult result =
+        new JobTester(IndexedLoad.class).addSideFile("campaigns", "").addLines("a b").runJob();
+    assertThat(result.counters()).containsEntry("matches", 2L);
+  }
+
   static class AllWrites extends Concatenation {
     private record Pair<A>(A first, double second) {}
 

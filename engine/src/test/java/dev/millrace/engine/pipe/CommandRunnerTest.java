@@ -440,6 +440,10 @@ class CommandRunnerTest {
         "false; cat <(echo $(($? - 1)))",
         "cat <((exit 3) | true; echo $((PIPESTATUS[0] - 3)))",
         "{ [ -d . ] && (echo 0); } & wait",
+        "count() { cat absent | wc -l; } 2>/dev/null; cat <(count)",
+        "count() { exec 2>/dev/null; cat absent | wc -l; }; cat <(count)",
+        "count() { cat absent | wc -l; }; cat <({ count; } 2>/dev/null)",
+        "wc -l < <([ -d . ] && nice grep y)",
         "first() { yes 0 | head -n 1; }; cat <(first)",
         "repeat() { yes 0 | cat; }; head -n 1 <(repeat)"
       })
