@@ -27,7 +27,8 @@ just after a task's start (python-rate-change-after-task-start-commits).
 different releases, or different content in a script, now fail a job.
 
 **Open.** A program can open any file of its machine. Only tracing its system calls would show which, and even then not whether a file that changes
-is an input or a log. `StreamingJobTest.fileThatAProgramReadsAndThatChangesDoesNotCommit` is expected to fail.
+is an input or a log. `StreamingJobTest.fileThatAProgramReadsAndThatChangesDoesNotCommit` and
+`PythonSemanticsTest.fileThatMapOpensAndThatChangesDoesNotCommit` are expected to fail.
 
 **Later finds**, by models checking the fix. installed-script-after-cd-mixes-results: `cd /opt/app && ./normalize` and `timeout 60 normalize` were not compared, because
 only absolute paths and the first word were resolved. Words are now resolved after `cd` and wrappers; `installedScriptThatChangesFailsTheJob` has those cases.

@@ -27,3 +27,7 @@ lookup 26 s of processor time for 6.6 s. Varying only a sample of the keys would
 
 **Open.** Two keys that are equal through a table of aliases, such as `UK` and `GB`, or without a prefix such as `www.`, are no variants of each other. If they are in different partitions,
 and the order within each agrees, no process sees both. `KeyMethodsTest.aliasesInDifferentPartitionsFailTheJob` is expected to fail.
+
+**Failed attempt.** The check is exact only in a process that sees all keys in order, so a trial build failed each such job with several reducers. That caught the
+aliases, and also stopped the correct job of `methodsThatAgreeWithTheComponentsKeepWorking`. Sending all keys to one reducer would change the files of those jobs.
+Checking in one more task, which merges the keys of all partitions before the commit, is possible but was not built.

@@ -20,4 +20,4 @@ A cyclic `frozenset` or subclass is not sorted. `objectsThatDifferOnlyByWhatThey
 **Later finds**, by models checking the fix. python-set-subclass-is-slow: a subclass that held only text took 14 s instead of 2.5 s, in the pickler
 written in Python. It keeps its native pickle again. python-set-beside-decimal-is-slow: a set of text beside a `Decimal` took that pickler too. A search with
 the native pickler now shows first whether any set holds more than text, numbers and times. python-parent-pointer-in-set-is-slow: a cycle was found
-only by exhausting the stack, in 5 ms for each value; it is now seen at once. No test times them.
+only by exhausting the stack, in 5 ms for each value; it is now seen at once. `valueWithASetNeedsFewPassesOfTheSlowPickler` covers the last two.

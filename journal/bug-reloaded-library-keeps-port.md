@@ -13,3 +13,6 @@ counted as a bad record.
 **Cost.** None.
 
 **Open.** The job fails. An instance field or port 0 avoids that. `LibrariesTest.libraryMayListenOnAFixedPort` is expected to fail.
+
+**Failed attempt.** A trial build kept a library that has opened a server socket, like one with a file lock. The job passed, but one that also fills that library
+committed 50 for 20, which is worse than a failure. In release 0.3.0, such a job works only while its host has a single executor.

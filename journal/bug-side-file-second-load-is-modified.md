@@ -14,3 +14,5 @@ the discount was 0 for 20. Release 0.3.0 has it too.
 The manual now says that a repeated call returns the same object.
 
 **Test.** `JobFeaturesTest.twoLoadsOfASideFileAreIndependent` is expected to fail.
+
+**Cost.** None: the code is that of release 0.3.0.

@@ -8,10 +8,14 @@ single characters, and a block-buffered writer cuts lines anywhere.
 **Fix.** A complete counter may be followed by another on its line. Its line feed must then arrive as an empty line, because otherwise its amount may have
 been cut, and the job fails.
 
-**Rejected.** Not built: a line-buffering filter for each stage. It would delay a crash's message until after the exit status, reorder a stderr that the command
-redirects, and never end beside a daemon. It would not reach the pipelines inside scripts either.
+**Failed attempts.** A line-buffering filter for each stage's stderr gave the right 6,000 for two stages of mawk's `printf`. But a stage that starts a helper, as `{ sleep
+100 >/dev/null & cat; } | cat` does, then hung, because the filter waits for the helper. It would not reach the pipelines inside scripts either. A Unix socket would name
+each writer by its credentials, but with one as stderr, `echo >/dev/stderr`, `tee /dev/stderr` and Python's `open` failed with ENXIO.
 
 **Test.** `CommandRunnerTest.countersOfTwoStagesMayShareALine` and `counterWhoseAmountAnotherOneInterruptsFails`.
 
-**Open.** A pipe does not say who wrote a byte. A counter that another stage's text cuts elsewhere fails the job, or is lost if the cut is within
-`reporter:counter:`. `countersThatTwoStagesWriteInPiecesAreCounted` is expected to fail.
+**Cost.** One more match of a regular expression for each line of stderr; not measured.
+
+**Open.** A pipe does not say who wrote a byte. A counter that another stage's text cuts elsewhere fails the job, or is lost if the cut is within `reporter:counter:`. Log
+text on a counter's line fails the job too, because it cannot be told from a quoted counter or a malformed amount. `countersThatTwoStagesWriteInPiecesAreCounted` and
+`counterMayShareALineWithTheLogTextOfAnotherStage` are expected to fail.

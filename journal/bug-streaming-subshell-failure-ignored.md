@@ -11,7 +11,7 @@ inserted calls as a command of its own.
 
 Bash also discards the status of `<(command)`, `>(command)` and of the jobs that a plain `wait` awaits. A substitution, and each stage of
 the last pipeline of either, runs under an EXIT trap that records a failure before the pipe closes. A plain `wait` first waits for each job by its ID. Status 1 is accepted from `grep`, `diff` and tests, and any status once
-the reader has left.
+the reader has left. The last pipeline of a function is checked if all mentions of its name are calls from such processes.
 
 **Rejected.**
 
@@ -33,7 +33,17 @@ the reader has left.
 **Cost.** That loop takes 2.1 to 2.3 s, and 1.9 to 2.5 s in release 0.3.0, in three runs each on a loaded machine. The engine has a parser for bash.
 A script in a substitution that exits with 1 on purpose now fails the job, until `|| true` follows it.
 
-**Open.** The remaining statuses do not tell a crash from normal use. A job that nothing awaits may be a helper that ends with the attempt, and
-`<(cat optional.tsv 2>/dev/null)` is meant to fail. In a command with `$!` or `kill`, the trap's shell would receive the signal in place of the program.
-The pipelines of a function that a substitution calls are not checked, because its other callers may handle their failures.
-`StreamingJobTest.failureOfAnUnawaitedOrSilencedProcessFails` is expected to fail.
+**Open.** The remaining statuses do not tell a crash from normal use. Each exemption was removed in a trial build, and each then failed a command that release 0.3.0
+commits:
+
+| Also checked | Correct command that failed |
+|---|---|
+| A process with `2>/dev/null` | `cat - <(cat optional.tsv 2>/dev/null)` |
+| A pipeline in a `while` loop | `<(while read -r name; do ls $name.* \| wc -l; done)`, for a name without files |
+| A command with `$!` | `cat <(check); wait $! \|\| echo fallback` |
+| A command with `kill` | A helper in Python that the command kills and then awaits |
+| A `>(...)` that writes to a file | `tee >(upload >log 2>&1)`, whose check held stdout for over 5 s |
+
+A job that nothing awaits may still run when the command ends, and is then killed as documented, so its crash can come too late for any check. A function with other
+callers may have its failures handled there. `StreamingJobTest.failureOfAnUnawaitedOrSilencedProcessFails` and
+`CommandRunnerTest.failureInALoopOrFunctionOfASubstitutionOrJobFails` are expected to fail.
