@@ -467,18 +467,15 @@ class PythonSemanticsTest extends LocalRunFixture {
                 yield line, 1
             """
                 .formatted(writeFile("cache", "")));
-    assertThat(computeParts(job, "--reducers=0", "--split-size=2")).containsExactly("x\t1\n", "y\t1\n");
+    assertThat(computeParts(job, "--reducers=0", "--split-size=2"))
+        .containsExactly("x\t1\n", "y\t1\n");
   }
 
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      value = {
-        "(Decimal(1), {'a', 'b'}) | 0",
-        "create_parent()          | 2"
-      })
-  void valueWithASetNeedsFewPassesOfTheSlowPickler(String value, int passCount)
-      throws IOException {
+      value = {"(Decimal(1), {'a', 'b'}) | 0", "create_parent()          | 2"})
+  void valueWithASetNeedsFewPassesOfTheSlowPickler(String value, int passCount) throws IOException {
     Path job =
         writeFile(
             "job.py",
@@ -500,6 +497,21 @@ class PythonSemanticsTest extends LocalRunFixture {
             """
                 .formatted(value));
     assertThat(computeParts(job, "--reducers=0")).containsExactly("x\t" + passCount + "\n");
+  }
+
+  @Test
+  void computedNanDoesNotNeedTheSlowPickler() throws IOException {
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            import math, pickle
+            def map(line):
+                pickle._Pickler.dump = None
+                yield line, [None, float("nan")]
+            def reduce(key, values): return [math.isnan(value[1]) for value in values]
+            """);
+    assertThat(computeParts(job)).containsExactly("x\ttrue\n");
   }
 
   @Test

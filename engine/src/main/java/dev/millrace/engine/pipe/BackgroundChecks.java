@@ -131,7 +131,10 @@ final class BackgroundChecks {
     List<Command> stages =
         body.lastPipelines().isEmpty() ? List.of() : body.lastPipelines().getLast();
     for (Command stage : stages) {
-      stage.bodies().forEach(inner -> checkStages(inner, checksFunctions, checksLastCommand && !isLoop(stage)));
+      stage
+          .bodies()
+          .forEach(
+              inner -> checkStages(inner, checksFunctions, checksLastCommand && !isLoop(stage)));
       if (checksFunctions) {
         checkFunction(stage);
       }
@@ -148,7 +151,8 @@ final class BackgroundChecks {
    */
   private void checkFunction(Command call) {
     List<Command> definitions = syntax.listDefinitions(call);
-    if (definitions.size() == 1 && !discardsErrors(definitions.getFirst().start(), definitions.getFirst().end())) {
+    if (definitions.size() == 1
+        && !discardsErrors(definitions.getFirst().start(), definitions.getFirst().end())) {
       String name = call.words().getFirst();
       Pattern mention = Pattern.compile("(?<![\\w./-])" + Pattern.quote(name) + "(?![\\w./-])");
       int callCount = checkedCallCountsByName.merge(name, 1, Integer::sum);

@@ -42,7 +42,7 @@ def pickle_value(value):
             return _pickle_with(_CyclicSetSortingPickler, value)
         except RecursionError:  # The native pickler allows more depth.
             pass
-    if 0xF8 in data and _NAN in data:  # The search for one byte is faster.
+    if 0xF8 in data and _NAN in data and _has_named_nan(value):  # One byte is found faster.
         try:
             return _pickle_with(_NanNamingPickler, value)
         except RecursionError:
@@ -98,6 +98,28 @@ class _UnorderedSetFinder(pickle.Pickler):
             elif item_type is set or item_type is frozenset:
                 return 0
         return None
+
+
+def _has_named_nan(value):
+    finder = _NamedNanFinder(io.BytesIO(), PICKLE_PROTOCOL)
+    finder.dump(value)
+    return finder.has_named_nan
+
+
+def _find_nan_module(number):
+    """Returns the name of the module whose constant nan is number, or None."""
+    for name in "math", "numpy":
+        if number is getattr(sys.modules.get(name), "nan", None):
+            return name
+    return None
+
+
+class _NamedNanFinder(pickle.Pickler):
+    has_named_nan = False
+
+    def persistent_id(self, item):
+        if type(item) is float and item != item and _find_nan_module(item):
+            self.has_named_nan = True
 
 
 def pickle_key(key):
@@ -191,12 +213,11 @@ class _NanNamingPickler(pickle._Pickler):  # The native pickler has no hook for 
     """Writes math.nan and numpy.nan by name, because a copy would equal neither."""
 
     def save_float(self, item):
-        if item != item:
-            for name in "math", "numpy":
-                if item is getattr(sys.modules.get(name), "nan", None):
-                    self.write(pickle.GLOBAL + name.encode() + b"\nnan\n")
-                    return
-        super().save_float(item)
+        module_name = item != item and _find_nan_module(item)
+        if module_name:
+            self.write(pickle.GLOBAL + module_name.encode() + b"\nnan\n")
+        else:
+            super().save_float(item)
 
     dispatch = {**pickle._Pickler.dispatch, float: save_float}
 
