@@ -6,10 +6,10 @@ Found by a model testing clients. `--output table/dt=1/country=US` committed ins
 
 **Fix.** A partition counts as a committed output if it holds any part. A backfill creates no partition beside one of another column, or as the first one beside a partition's own files.
 
-**Failed attempt.** The first fix yielded to `--overwrite=all`, which a nightly command may always pass, and knew only parts and Parquet files (`backfill-with-other-layout-survives`).
-The second ignored the files of another tool's unpartitioned table (`backfill-repeats-rows-of-unpartitioned-table`), and counted the empty directory of a failed job (`empty-directory-blocks-backfill`).
-At a table's root only the names that Spark, pyarrow, DuckDB and Hive give count, because an output may lie beside its input.
+**Failed attempt.** The first fix yielded to `--overwrite=all`, which a nightly command may always pass, and knew only parts and Parquet files ([backfill-with-other-layout-survives](bug-backfill-with-other-layout-survives.md)).
+The second ignored the files of another tool's unpartitioned table ([backfill-repeats-rows-of-unpartitioned-table](bug-backfill-repeats-rows-of-unpartitioned-table.md)), and counted the empty directory of a failed job ([empty-directory-blocks-backfill](bug-empty-directory-blocks-backfill.md)).
+At a table's root only the names that [known tools](bug-backfill-repeats-rows-of-pyarrow-table.md) give count, because an output may lie beside its input.
 
 **Test.** `OutputPathCheckerTest` and `BackfillTableFileTest.refusesAPartitionOfAColumnThatTheTableLacksAtThatLevel`.
 
-**Cost.** More listings at submission. To put such a partition beside unrelated ones, a user must create its directory first.
+**Cost.** More listings at submission; not measured. To put such a partition beside unrelated ones, a user must create its directory first.

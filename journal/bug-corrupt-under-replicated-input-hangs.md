@@ -13,6 +13,7 @@ waits. Lowering the file's replication makes it fail.
 
 No other call of the client protocol separates the two. A NameNode removes a dead DataNode's replicas from its blocks and its capacity from the statistics, so an ordinary user sees the cluster as if that
 DataNode had never existed. `datanodeReport`, `getDatanodeStorageReport` and `listCorruptFileBlocks` check for the superuser, and the placement of a new block reveals only live DataNodes.
+`getECTopologyResultForPolicies` does count dead DataNodes, but checks for the superuser too. `getAdditionalDatanode` recognizes one, but only by a UUID that the client cannot list.
 A limit on the wait would fail a job that a longer outage only delays.
 
 **Test.** `HdfsStorageTest.corruptUnderReplicatedFileFailsPermanentlyForEveryUser` is expected to fail.

@@ -9,4 +9,5 @@ Found by a model testing the tools of operators. The nodes started 10 s before t
 **Test.** `InputMountsTest` and `RetryTest.waitsAndSaysSoWhileNoNodeHasTheMountOfTheInput`.
 
 **Cost.** One field in the log, and one look-up for each local input directory at submission. A job whose volume never returns waits until it is cancelled.
-A job still fails if the bare mount point has entries, if only a link to a file leads to the volume, or if an earlier release accepted it.
+A job still fails if only a link to a file leads to the volume, or if an earlier release accepted it.
+Later fixes cover [a mount point with entries](bug-bare-mount-point-with-entries-fails-job.md) and [a mount that only the workers lack](bug-input-mount-absent-on-workers.md).

@@ -15,7 +15,10 @@ its environment and the files are identical. The released docs promise that the 
 `InputListerTest.refusesALoneTemporaryFileThatAShellHasSpelledOut` is expected to fail.
 An expansion of `**` whose ordinary matches are all in other directories and at other depths is read too. It equals a list of unrelated inputs, of which one spells its suffix out.
 
+**Attempt at the open part.** Under bash, the two commands gave their process the same bytes in `/proc/PID/cmdline` and `/proc/PID/environ`. A build that refused every spelled-out suffix refused `logs/07*`,
+and also the documented `logs/*.tmp`, so it was dropped.
+
 **Test.** `InputListerTest.refusesAnUncommittedDirectoryThatAShellHasSpelledOut`, `refusesALoneTemporaryDirectoryThatAShellHasSpelledOut`, `refusesAnExpandedGlobAfterAnotherFileHasArrived` and `acceptsTheHarmlessEntriesOfAnExpandedGlob`.
 
 **Cost.** A user who names such an entry on purpose beside ordinary ones, or names `_temporary`, must put braces around that name. That includes `logs/2027/events.tsv` with `work.tmp/corrections.tsv`
-(`named-temporary-directory-is-refused`), which 0.3.0 read: it is also what `**/*.tsv` expands to.
+([named-temporary-directory-is-refused](bug-named-temporary-directory-is-refused.md)), which 0.3.0 read: it is also what `**/*.tsv` expands to.

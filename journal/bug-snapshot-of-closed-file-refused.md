@@ -12,6 +12,7 @@ whose snapshot may end at its writer's first flush, and so lack nearly all of it
 
 No check can separate the two. In one history a file is created at time T, flushed, captured by the snapshot, written further, closed and appended to. In the other it is closed at the length of that flush, given the times T by `-touch`,
 captured, and appended to. HDFS records no call of `setTimes`, and both leave the same lengths, times and generation stamps, in the snapshot and in the live file.
+Both were run on HDFS 3.5, and the two pairs of located statuses differed only in their IDs and absolute times.
 Reading both, as 0.3.0 did, is worse: the NameNode learns a length only from a block's first flush, so the first history would be billed short without a message.
 
 **Test.** `HdfsStorageTest.readsASnapshotOfAClosedFileThatWasReadAndLaterAppendedTo`. `readsASnapshotOfAClosedFileThatWasTouchedAndLaterAppendedTo` is expected to fail.

@@ -18,6 +18,16 @@ a snapshot records a length and the attributes, an append changes no attribute u
 Two finished appends with the snapshot between them thus leave the same state. `HdfsStorageTest.refusesASnapshotThatEndsBetweenTwoLinesOfAnAppend` is expected to fail.
 The same holds for a file's first writer once a read has changed its access time.
 
+**Attempt at the open part.** Two histories were run on HDFS 3.5:
+
+| History | Snapshot | Live file |
+|---|---|---|
+| Write `1`, close; append `2`, sync, snapshot, write `3`, close | 4 bytes, one complete block of 6, modified after its access time and before the snapshot | 6 bytes, closed, modified after the snapshot |
+| Write `1` and `2`, close; snapshot; append `3`, close | The same | The same |
+
+Each block's generation stamp had advanced once, and was the same in the snapshot and in the live file. A build that refused every grown file refused the first history, and also the second,
+which is the ordinary use of a snapshot. It was dropped.
+
 **Test.** `HdfsStorageTest.refusesASnapshotOfAFileThatWasOpen`, `refusesASnapshotThatEndsAtAFlushOfAnAppend` and `readsASnapshotOfClosedFilesWhateverHappensToThemLater`.
 
 **Cost.** One more listing for each directory of a snapshot, a call for each moved or deleted file, and up to two reads for each grown one; not timed. A closed file

@@ -6,7 +6,7 @@ Found by a model testing the fixes of storage.
 
 **Fix.** It makes those calls ahead of the search, concurrently for all directories of one depth.
 
-**Failed attempt.** The first fix gave each child of a directory one thread, so a tree below a single child was still searched in sequence (`sparse-hdfs-glob-below-one-directory-is-slow`).
+**Failed attempt.** The first fix gave each child of a directory one thread, so a tree below a single child was still searched in sequence ([sparse-hdfs-glob-below-one-directory-is-slow](bug-sparse-hdfs-glob-below-one-directory-is-slow.md)).
 
 **Test.** `HdfsStorageTest.searchesTheDirectoriesOfASparseGlobConcurrently`.
 

@@ -27,3 +27,5 @@ A model that had not written these changes compared them with the release.
 | The empty partition key in `TaskOutputTest`, 2646ef12 | **The refusal is justified, and the input is restored** with it. 0.3.0 wrote empty text to the directory of null, so it [merged two keys, and its own record type could not read the table](bug-empty-partition-value-unreadable.md). Such a job now fails with the column's name and the remedy. A streaming job, whose only null is empty text, still commits | `TaskOutputTest.emptyPartitionKeyFailsTheJob`, `onlyANullGoesToTheDefaultPartition` |
 | A `.log` whose only record has three lines, 2646ef12 | **The refusal is justified, and the rows are asserted again.** All five inputs that 0.3.0 refused are still refused. This one moved the other way, from read to refused, because its middle line could be a record and [no other row shows CSV](bug-plain-log-lines-joined.md). It is read as before with a second row, or as declared CSV | `JobFailuresTest.lineBreakInCsvFieldIsNeverMisread`, `firstRowsShowThatALogIsCsv`, `declaredCsvMayHaveOnlyARecordOfSeveralLines` |
 | Restarts for a damaged stage in the simulation, 2e3970b7 | **Justified, and tightened.** In 0.3.0 that damage allowed the job to fail. It must now [be recomputed](bug-pipeline-fails-on-lost-stage-file.md), which takes a restart. The exemption only counted damages, so one in a discarded staging directory excused a later restart. Each now needs damage in the directory that it discards | `LogChecker`, `SimulatedUpgrades` |
+| A full quota, ce5754dd: the second write was made only while the first stream was open | **Narrower, and restored.** Closing a failed stream now [abandons its last block](bug-failed-writes-reserve-datanodes.md), which rightly frees room for the original's second write. The original's first assertion is back unchanged, and its second is made after a finished file has filled the same quota. The variant with the open stream stays | `HdfsStorageTest.tellsItsOwnOverflowOfAQuotaFromAFullDirectoryWithoutOpenStreams` |
+| A missing column on HDFS, 4f5f87dc and 8b7ab2a0: only priority 5 was checked | **Narrower, and restored.** The client now refuses that job, so no passing test reached the check of the tasks any more. The original's assertions now run at priority 9, where only the tasks check. At the default priority, no file at all may be mapped | `StorageChangesIT.missingColumnOnHdfsFailsBeforeAnyFileIsMappedAndCommitsNothing` |
