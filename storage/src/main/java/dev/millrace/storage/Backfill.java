@@ -24,6 +24,9 @@ public final class Backfill {
   /** Its value is the upper-case name of {@code --output-format}. It is absent for TSV. */
   public static final String FORMAT_SETTING = "output.format";
 
+  /** Its value is "true" under {@code --output-header}. */
+  public static final String HEADER_SETTING = "output.header";
+
   /**
    * Its value is the output's URI. Like the next three settings, it is added only for the tasks.
    */
@@ -251,6 +254,28 @@ public final class Backfill {
           throw createLayoutError(path, sibling);
         }
       }
+    }
+  }
+
+  /**
+   * Throws if the job {@code otherLayoutJobId} backfills the table of {@code output} with other
+   * options, and neither the output nor a file of the table exists to decide between them.
+   */
+  public static void checkNoOtherLayout(
+      Storage storage, StoragePath output, String otherLayoutJobId)
+      throws StorageUnavailableException {
+    try {
+      if (!otherLayoutJobId.isEmpty()
+          && !storage.exists(output)
+          && findTableFile(storage, output).isEmpty()) {
+        throw new IllegalArgumentException(
+            "Output %s is a partition of a table that job %s is creating with another --output-format, --output-header or --partition-by; pass the same, or pass --overwrite=all to write other files"
+                .formatted(output, otherLayoutJobId));
+      }
+    } catch (StorageUnavailableException e) {
+      throw e;
+    } catch (StorageException _) {
+      // The job needs no access to the other partitions.
     }
   }
 

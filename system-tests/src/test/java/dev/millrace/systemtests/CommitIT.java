@@ -208,7 +208,7 @@ class CommitIT {
   }
 
   @Test
-  void aBackfillNeedsThePartitionColumnOfAnActiveJob() throws IOException {
+  void aBackfillNeedsTheLayoutOfAnActiveJob() throws IOException {
     Path gate = directory.resolve("gate");
     Path source =
         Files.writeString(
@@ -232,17 +232,26 @@ class CommitIT {
             job, "--job-id", activeId, "--partition-by=country", "--output", table + "/country=US")
         .requireSuccess();
 
-    CommandResult result;
+    CommandResult otherColumn;
+    CommandResult otherFormat;
     try {
-      result =
+      otherColumn =
           client.runCommand(
               job, "--partition-by=dt,country", "--output", table + "/dt=1/country=US");
+      otherFormat =
+          client.runCommand(
+              job,
+              "--partition-by=country",
+              "--output-format=csv",
+              "--output",
+              table + "/country=DE");
     } finally {
       Files.createFile(gate);
     }
     client.runCommand("wait", activeId).requireSuccess();
 
-    assertThat(result.stderr()).contains("could repeat rows of");
+    assertThat(otherColumn.stderr()).contains("could repeat rows of");
+    assertThat(otherFormat.stderr()).contains(activeId + " is creating with another");
     assertThat(table.resolve("dt=1")).doesNotExist();
   }
 

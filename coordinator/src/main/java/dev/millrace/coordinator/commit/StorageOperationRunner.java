@@ -232,6 +232,7 @@ public final class StorageOperationRunner {
       if (!plan.getConcurrentPartitions().isEmpty()) {
         StoragePath output = StoragePath.parse(plan.getOutputUri());
         Backfill.checkNoOtherColumn(storage, output, plan.getOtherColumnUrisList());
+        Backfill.checkNoOtherLayout(storage, output, plan.getOtherLayoutJobId());
         Backfill.checkNoOtherSpelling(storage, output, plan.getConcurrentPartitions());
       }
     } catch (IllegalArgumentException e) {

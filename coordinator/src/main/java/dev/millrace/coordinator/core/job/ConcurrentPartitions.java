@@ -1,12 +1,14 @@
 package dev.millrace.coordinator.core.job;
 
 import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.storage.Backfill;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Finds the partitions that other jobs write beside an output, or beside one of its ancestors. */
 final class ConcurrentPartitions {
@@ -34,5 +36,33 @@ final class ConcurrentPartitions {
         .setConcurrentPartitions(String.join("/", names))
         .addAllOtherColumnUris(otherColumnUris)
         .build();
+  }
+
+  /** Returns whether two jobs backfill one table by one column, with different output options. */
+  static boolean haveOtherLayouts(
+      JobRequest first, JobPlan firstPlan, JobRequest second, JobPlan secondPlan) {
+    Map<String, String> settings = first.getProgram().getSettingsMap();
+    Map<String, String> otherSettings = second.getProgram().getSettingsMap();
+    return settings.containsKey(Backfill.SETTING)
+        && otherSettings.containsKey(Backfill.SETTING)
+        && Stream.of(
+                Backfill.FORMAT_SETTING,
+                Backfill.HEADER_SETTING,
+                Backfill.PARTITION_COLUMNS_SETTING)
+            .anyMatch(
+                key ->
+                    !settings
+                        .getOrDefault(key, "")
+                        .equalsIgnoreCase(otherSettings.getOrDefault(key, "")))
+        && getTablePrefix(first, firstPlan).equals(getTablePrefix(second, secondPlan));
+  }
+
+  /** Returns a backfill's output URI up to the value of its outermost partition. */
+  private static String getTablePrefix(JobRequest request, JobPlan plan) {
+    String partition = request.getProgram().getSettingsOrThrow(Backfill.SETTING);
+    String uri = plan.getOutputUri() + "/";
+    return uri.endsWith(partition)
+        ? uri.substring(0, uri.length() - partition.length() + partition.indexOf('=') + 1)
+        : uri;
   }
 }

@@ -280,7 +280,30 @@ public final class JobAdmission {
     candidatePlans.values().forEach(other -> otherUris.add(other.getOutputUri()));
     state.getActiveJobs().forEach(job -> otherUris.add(job.getPlan().getOutputUri()));
     return ConcurrentPartitions.addToPlan(
-        plan, candidate.request().getProgram().getSettingsMap(), otherUris);
+        plan.toBuilder()
+            .setOtherLayoutJobId(findOtherLayoutJobId(candidate.request(), plan))
+            .build(),
+        candidate.request().getProgram().getSettingsMap(),
+        otherUris);
+  }
+
+  /** Returns the {@code other_layout_job_id} of a job's plan. */
+  private String findOtherLayoutJobId(JobRequest request, JobPlan plan) {
+    if (request.getOverwrite() == OverwriteMode.OVERWRITE_ALL) {
+      return "";
+    }
+    for (JobLedger job : state.getActiveJobs()) {
+      if (ConcurrentPartitions.haveOtherLayouts(request, plan, job.getRequest(), job.getPlan())) {
+        return job.getId();
+      }
+    }
+    for (Map.Entry<String, JobPlan> other : candidatePlans.entrySet()) {
+      JobRequest otherRequest = requireNonNull(candidates.get(other.getKey())).request();
+      if (ConcurrentPartitions.haveOtherLayouts(request, plan, otherRequest, other.getValue())) {
+        return other.getKey();
+      }
+    }
+    return "";
   }
 
   private void runListing(

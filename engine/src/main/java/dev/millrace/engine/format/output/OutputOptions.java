@@ -31,7 +31,7 @@ public record OutputOptions(
     boolean hasHeader,
     List<String> partitionColumns) {
   private static final String FORMAT = Backfill.FORMAT_SETTING;
-  private static final String HEADER = "output.header";
+  private static final String HEADER = Backfill.HEADER_SETTING;
   private static final String PARTITION_COLUMNS = Backfill.PARTITION_COLUMNS_SETTING;
 
   /** Readers skip a directory whose name starts with an underscore or a dot. */
