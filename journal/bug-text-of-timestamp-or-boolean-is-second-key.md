@@ -11,7 +11,7 @@ Found by a model testing related cases.
 - **Test.** `MixedFormatsTest`, `OutputColumnsTest.booleanReadAsTextIsOneKey` and `InputTallyTest.columnFailsTheJobOnlyIfAStoredTypeAlsoHasNoncanonicalText`.
 - **Cost.** Such a job fails even if it parses the text itself. Two optional fields in `MapResult`. Each text of up to 64 bytes is searched for a digit until its column has shown one; not timed.
 - **Joins.** Two named inputs have separate columns, so a join by text missed `True` beside `true`. Comparing equal names would refuse every join of Parquet and CSV that merely copies a `timestamp` from each, and miss keys of different names.
-  `JoinKeyTracker` instead compares each emitted key with its record. A column that equals one grouping component throughout a split reports its spellings under that component's name too, so the protocol and the coordinator are unchanged.
+  `JoinKeyTracker` instead compares each emitted key with its record. A column that equals one grouping component in [enough of a split's keys](bug-join-with-total-key-misses-spelling.md) reports its spellings under that component's name too, so the protocol and the coordinator are unchanged.
   A mapper that normalizes its key is not refused. Tests: `MixedFormatsTest.otherSpellingInTheOtherInputOfAJoinFailsTheJob`, `joinComparesOnlyTheColumnsThatSupplyItsGroups` and `joinMayNormalizeItsKeyItself`.
   It costs one comparison for each record: a join of 16 million CSV rows took 1.9, 1.5 and 1.0 s against 1.7, 1.5 and 1.0 s, alternately on a loaded machine.
 - **Open.** A key that is computed from the text, comes from a list, a line or an earlier stage, or is looked up has no such evidence. The texts alone are none: a join of words has both `true` and `True`, and one of versions `1` and `1.0`.

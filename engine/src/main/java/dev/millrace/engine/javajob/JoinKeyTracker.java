@@ -18,12 +18,21 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the text columns that a join's mapper copies to its key in every record of one split. Their
- * spellings are tallied under the key's name too, where they meet those of the other input. A
- * column that is only copied to the value, or that the mapper normalizes, is not compared.
+ * Finds the text columns that a join's mapper copies to its key in one split. Their spellings are
+ * tallied under the key's name too, where they meet those of the other input. A column that is only
+ * copied to the value, or that the mapper normalizes, is not compared.
  */
 final class JoinKeyTracker implements Mapper<Object, Object, Object>, Emitter<Object, Object> {
-  /** A column and a component of the key that have not differed so far. */
+  /**
+   * A column is copied if it equals one in this many keys. The others may be totals or
+   * placeholders, whereas a column that equals the key by chance does so less often.
+   */
+  private static final int MAX_KEYS_PER_MATCH = 4;
+
+  /** A column that equals none of this many first keys is no longer compared, to save time. */
+  private static final int TRIAL_KEY_COUNT = 1000;
+
+  /** A column that may be copied to a component of the key. */
   private static final class Candidate {
     final TextComponent column;
     final TextComponent keyComponent;
@@ -31,7 +40,8 @@ final class JoinKeyTracker implements Mapper<Object, Object, Object>, Emitter<Ob
     // These describe the emitted keys, which omit the records that the mapper drops.
     final TextSpellings spellings = new TextSpellings();
     boolean hasTrailingZero;
-    boolean hasMatched;
+    long keyCount;
+    long matchCount;
 
     Candidate(TextComponent column, TextComponent keyComponent) {
       this.column = column;
@@ -44,7 +54,7 @@ final class JoinKeyTracker implements Mapper<Object, Object, Object>, Emitter<Ob
       int end = TextAccess.getEnd(text);
       spellings.observeCell(bytes, start, end);
       hasTrailingZero |= TextColumn.isNoncanonicalNumber(bytes, start, end);
-      hasMatched = true;
+      matchCount++;
     }
   }
 
@@ -112,7 +122,8 @@ final class JoinKeyTracker implements Mapper<Object, Object, Object>, Emitter<Ob
     currentRecord = null;
     mapper.finishMap(this);
     for (Candidate candidate : candidates) {
-      if (candidate.hasMatched) {
+      if (candidate.matchCount > 0
+          && MAX_KEYS_PER_MATCH * candidate.matchCount >= candidate.keyCount) {
         tally.copySpellings(
             InputTally.qualifyColumnName(candidate.column.columnName(), inputSettings),
             "that each input copies to " + candidate.keyComponent.type().name() + " of the join",
@@ -132,12 +143,13 @@ final class JoinKeyTracker implements Mapper<Object, Object, Object>, Emitter<Ob
       if (columnText == null || keyText == null) {
         continue;
       }
+      candidate.keyCount++;
       Text text = toText(keyText);
       if (columnText instanceof String string
           ? text.contentEquals(string)
           : text.equals(columnText)) {
         candidate.observeKey(text);
-      } else {
+      } else if (candidate.matchCount == 0 && candidate.keyCount == TRIAL_KEY_COUNT) {
         candidates.remove(index);
       }
     }

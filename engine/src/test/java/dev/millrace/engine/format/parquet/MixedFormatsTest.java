@@ -328,6 +328,55 @@ final class MixedFormatsTest {
     assertThat(tester.runPipeline().get("joined").getRows()).containsExactly(cell);
   }
 
+  static class JoinWithTotal extends JoinTexts {
+    @Override
+    public void mapRight(TextRow row, Emitter<String, Void> output) {
+      output.emit("ALL", null);
+      output.emit(row.value().equals("-") ? "unknown" : row.value(), null);
+    }
+  }
+
+  static class JoinInputsWithTotal implements Pipeline {
+    @Override
+    public void define(Graph graph) {
+      graph
+          .addJoin("joined", JoinWithTotal.class, graph.getInput(), graph.getInput("right"))
+          .publish();
+    }
+  }
+
+  @Test
+  void totalOrPlaceholderKeyDoesNotHideAnotherSpelling() throws Exception {
+    JobTester tester = createJoinTester(JoinInputsWithTotal.class, "true", toCsv("-\nTrue\nTrue"));
+    assertThatThrownBy(tester::runPipeline).hasMessageContaining("two keys");
+    tester = createJoinTester(JoinInputsWithTotal.class, "true", toCsv("-\ntrue\ntrue"));
+    assertThat(tester.runPipeline().get("joined").getRows())
+        .containsExactlyInAnyOrder("ALL", "true", "unknown");
+  }
+
+  static class JoinConstant extends JoinTexts {
+    @Override
+    public void mapLeft(TextRow row, Emitter<String, Void> output) {
+      output.emit("1", null);
+    }
+  }
+
+  static class JoinConstantInputs implements Pipeline {
+    @Override
+    public void define(Graph graph) {
+      graph
+          .addJoin("joined", JoinConstant.class, graph.getInput(), graph.getInput("right"))
+          .publish();
+    }
+  }
+
+  @Test
+  void columnThatEqualsTheKeyByChanceIsNotCompared() throws Exception {
+    JobTester tester =
+        createJoinTester(JoinConstantInputs.class, "unnest(range(9))", toCsv("2.10"));
+    assertThat(tester.runPipeline().get("joined").getRows()).containsExactlyInAnyOrder("1", "2.10");
+  }
+
   static class CopyTexts implements Mapper<TextRow, String, TextRow> {
     @Override
     public void map(TextRow row, Emitter<String, TextRow> output) {
