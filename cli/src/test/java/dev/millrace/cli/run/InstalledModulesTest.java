@@ -11,6 +11,57 @@ import org.junit.jupiter.api.Test;
 /** The checksums that identify the modules which a Python job does not ship. */
 class InstalledModulesTest extends LocalRunFixture {
   @Test
+  void submodulesOfALargePackageDoNotHideAChangedModule() throws IOException {
+    Path modules = directory.resolve("modules");
+    Path source = Files.createDirectories(modules.resolve("ads"));
+    var imports = new StringBuilder("__version__ = '1.0'\n");
+    for (int index = 0; index < 120; index++) {
+      Files.createFile(source.resolve("model_" + index + ".py"));
+      imports.append("from . import model_").append(index).append('\n');
+    }
+    Files.writeString(source.resolve("__init__.py"), imports);
+    Files.writeString(modules.resolve("rates.py"), "RATE = 1");
+    writeInput("a", "x\ny\nz\n");
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            import sys
+            sys.path.append("%s")
+            import ads, rates
+            def map(line):
+                yield line, rates.RATE
+                if line == "y":
+                    with open(rates.__file__, "w") as file: file.write("RATE = 20")
+            """
+                .formatted(modules));
+
+    assertThat(captureError(1, job, "--reducers=0", "--split-size=2"))
+        .contains("rates.py changed while the job ran");
+  }
+
+  @Test
+  void extensionMayShareItsFileWithSubmodulesThatHaveNoVersion() throws IOException {
+    Path modules = Files.createDirectory(directory.resolve("modules"));
+    Files.writeString(
+        modules.resolve("extension.py"),
+        """
+        import sys, types
+        __version__ = "1.0"
+        sys.modules["extension.functions"] = types.ModuleType("extension.functions")
+        sys.modules["extension.functions"].__file__ = __file__
+        """);
+    writeInput("a", "x\n");
+    Path job =
+        writeFile(
+            "job.py",
+            "import sys\nsys.path.append('%s')\nimport extension\ndef map(line): yield line, 1\n"
+                .formatted(modules));
+
+    assertThat(computeParts(job, "--reducers=0")).containsExactly("x\t1\n");
+  }
+
+  @Test
   void switchToAnotherEditableInstallFailsTheJob() throws IOException {
     for (String release : List.of("1", "2")) {
       Path sources = Files.createDirectories(directory.resolve(release + "/src"));

@@ -1,6 +1,7 @@
 package dev.millrace.coordinator.commit;
 
 import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.storage.Backfill;
 import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.InputManifest;
 import dev.millrace.storage.Storage;
@@ -73,7 +74,7 @@ final class InputMounts {
 
   /**
    * This machine may hold the files without a mount, as their NFS server does. Its directory then
-   * has entries, and {@code mountedFileId} unless that is "".
+   * has visible files, and {@code mountedFileId} unless that is "".
    */
   static boolean isBare(Storage storage, StoragePath mountPoint, String mountedFileId)
       throws StorageException {
@@ -83,7 +84,7 @@ final class InputMounts {
     Optional<String> fileId = storage.findStatus(mountPoint).map(FileStatus::fileId);
     return fileId.isEmpty()
         || (!mountedFileId.isEmpty() && !mountedFileId.equals(fileId.get()))
-        || storage.listDirectory(mountPoint).isEmpty();
+        || !Backfill.mayHoldRows(storage, mountPoint);
   }
 
   private static List<String> findMountPoints(List<StoragePath> paths) throws StorageException {

@@ -18,6 +18,8 @@ import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
+import dev.millrace.storage.file.FileStorage;
+import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Optional;
@@ -70,7 +72,7 @@ record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
       Optional<String> identity = storage.findIdentity(output);
       if (identity.isEmpty()) {
         if (isSamePath) {
-          requireMounted(output);
+          requireMounted(output, new FileStorage()::findUnmountedMountPoint);
         }
         return Difference.OUTPUT_DELETED;
       }
@@ -122,16 +124,20 @@ record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
   }
 
   /** A new run would commit into the bare mount point, where the mount would later hide it. */
-  private void requireMounted(StoragePath output) throws StorageException {
+  void requireMounted(StoragePath output, StagingDirectory.MountTable mounts)
+      throws StorageException {
     String mount = job.getSubmission().getPlan().getOutputMount();
-    if (StagingDirectory.isUnmounted(storage, output, mount)
-        && InputMounts.isBare(
-            storage,
-            StoragePath.parse(mount.substring(mount.indexOf('/'))),
-            /* mountedFileId= */ "")) {
+    Optional<String> mountPoint = Optional.empty();
+    if (StagingDirectory.isUnmounted(storage, output, mount)) {
+      mountPoint = Optional.of(mount.substring(mount.indexOf('/')));
+    } else if (mount.isEmpty() && output.isLocal()) { // Release 0.3.0 recorded no mount.
+      mountPoint = mounts.findUnmountedMountPoint(output).map(Path::toString);
+    }
+    if (mountPoint.isPresent()
+        && InputMounts.isBare(storage, StoragePath.parse(mountPoint.get()), /* mountedFileId= */ "")) {
       throw new StorageUnavailableException(
-          "The coordinator lacks the output's mount of %s. If that file system is lost, use another job ID"
-              .formatted(mount),
+          "The coordinator lacks the output's mount at %s. If that file system is lost, use another job ID"
+              .formatted(mountPoint.get()),
           null);
     }
   }

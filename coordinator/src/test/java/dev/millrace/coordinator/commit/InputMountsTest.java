@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,8 +116,22 @@ class InputMountsTest {
     assertThatThrownBy(() -> comparator.findDifference(_ -> List.of()))
         .isInstanceOf(StorageUnavailableException.class);
 
+    Files.createFile(Files.createDirectory(root.resolve(name).resolve("empty")).resolve(".marker"));
+    assertThatThrownBy(() -> comparator.findDifference(_ -> List.of()))
+        .isInstanceOf(StorageUnavailableException.class);
+
     Files.writeString(root.resolve(name).resolve("copied"), "a\n");
     assertThat(comparator.findDifference(_ -> List.of())).isEqualTo(expected);
+  }
+
+  @Test
+  void theOutputOfAnEarlierReleaseWaitsForAMountThatFstabLists() throws IOException {
+    var comparator = new JobComparator(storage, JobEnded.getDefaultInstance(), new ListingScope());
+    StoragePath output = StoragePath.of(directory.resolve("output"));
+
+    comparator.requireMounted(output, _ -> Optional.empty());
+    assertThatThrownBy(() -> comparator.requireMounted(output, _ -> Optional.of(directory)))
+        .isInstanceOf(StorageUnavailableException.class);
   }
 
   @Test

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.coordinator.core.event.StorageResult.Difference;
 import dev.millrace.protocol.message.ProgramChecksums;
 import dev.millrace.storage.file.FileStorage;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,6 +36,16 @@ class ProgramComparatorTest {
                     new FileStorage(), _ -> List.of(ProgramChecksums.getDefaultInstance()))
                 .findDifference(List.of(version.replace("FILE", file.toString()))))
         .isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "absent-worker-makes-program-missing", message = "PROGRAM_MISSING")
+  void waitsForTheOnlyWorkerThatHasAProgram(@TempDir Path directory) {
+    var otherWorker = ProgramChecksums.newBuilder().setHost("other").build();
+    assertThat(
+            new ProgramComparator(new FileStorage(), _ -> List.of(otherWorker))
+                .findDifference(List.of("absent:" + directory.resolve("price") + " 00000001")))
+        .isEqualTo(Difference.PROGRAM_UNREACHABLE);
   }
 
   /** The coordinator's own file has the checksum e3069283. */

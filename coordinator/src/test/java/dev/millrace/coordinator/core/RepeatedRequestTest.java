@@ -15,6 +15,8 @@ import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.coordinator.core.view.TokenView;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.message.OverwriteMode;
+import dev.millrace.protocol.message.VerifyMode;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -331,6 +333,24 @@ class RepeatedRequestTest {
       assertThat(cluster.expectRejection(cluster.buildSubmission(repeated)))
           .isEqualTo(expectedReason);
     }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "repeated-id-ignores-verify-all", message = "the request of the last run")
+  void runsAnUnverifiedJobAgainToVerifyAllOfItsTasks() {
+    job.request.setVerify(VerifyMode.VERIFY_OFF);
+    cluster.runJob(job);
+    cluster.storageOverride =
+        operation ->
+            operation instanceof StorageOperation.CompareJob
+                ? new StorageResult.Compared(StorageResult.Difference.NONE)
+                : null;
+    ModelJob verified = createJob("second", 2);
+    verified.request.setVerify(VerifyMode.VERIFY_ALL);
+
+    assertThat(cluster.submitJob(verified).requestId())
+        .as("the request of the last run")
+        .isEqualTo("second");
   }
 
   @Test

@@ -4,8 +4,10 @@ import binascii
 import os
 import sys
 
-_MAX_VERSION_COUNT = 100  # They are part of each task's record in the coordinator's log.
+_MAX_MODULE_COUNT = 100  # Their versions are part of each task's record in the coordinator's log.
 _PACKAGE_DIRECTORIES = {"site-packages", "dist-packages"}
+_TASK_DIRECTORY = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
+_REAL_TASK_DIRECTORY = os.path.realpath(_TASK_DIRECTORY)
 
 
 class InstalledModules:
@@ -15,6 +17,8 @@ class InstalledModules:
         self.checked_names = set(sys.modules)
         self.distribution_packages = set()
         self.import_roots = set()
+        self.module_count = 0
+        self.versioned_submodule_count = 0
         self.versions = []
 
     def record_versions(self):
@@ -23,6 +27,8 @@ class InstalledModules:
             self.checked_names.add(name)
             path = _get_attribute(name, "__file__")
             if name.partition(".")[0] in self.distribution_packages or not _is_installed(path):
+                continue
+            if not self._reserve_entry(name):
                 continue
             version = _get_attribute(name, "__version__")
             # Packages may be patched one host at a time.
@@ -37,6 +43,14 @@ class InstalledModules:
             if record_path:
                 self.distribution_packages.add(name)
                 self._record_file(record_path, "", is_host_specific=True)
+
+    def _reserve_entry(self, module_name):
+        """The submodules of versioned packages have their own limit, so that a library hides no other module."""
+        if "." in module_name and _get_attribute(module_name.partition(".")[0], "__version__"):
+            self.versioned_submodule_count += 1
+            return self.versioned_submodule_count <= _MAX_MODULE_COUNT
+        self.module_count += 1
+        return self.module_count <= _MAX_MODULE_COUNT
 
     def _record_path_files(self, module_name, path):
         """Adds the files of an editable install that lead to the module, and may later lead elsewhere."""
@@ -53,7 +67,7 @@ class InstalledModules:
                         self._record_file(f"{directory}/{name}", "", is_host_specific=True)
 
     def _record_file(self, path, version, is_host_specific):
-        content = _read_file(path) if len(self.versions) < _MAX_VERSION_COUNT else None
+        content = _read_file(path)
         if content is not None:
             host = os.uname().nodename + ":" if is_host_specific else ""
             # The coordinator can compare only the first checksum with the file.
@@ -105,10 +119,10 @@ def _is_package_file(path):
 
 
 def _is_installed(path):
-    task_directory = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
     return (
         path.startswith("/")
-        and not path.startswith(("/usr/lib/", "/usr/lib64/", task_directory + "/"))
+        and not path.startswith(("/usr/lib/", "/usr/lib64/", _TASK_DIRECTORY + "/"))
+        and not path.startswith(_REAL_TASK_DIRECTORY + "/")
         and "/millrace-archive" not in path
         and (_is_package_file(path) or not path.startswith(os.path.dirname(os.__file__) + "/"))
     )

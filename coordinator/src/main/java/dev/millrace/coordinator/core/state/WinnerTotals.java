@@ -39,7 +39,7 @@ final class WinnerTotals {
   private final Map<String, Sum> unreadParameters = new TreeMap<>();
 
   /** Bounds the record of an ended job. Scripts sort before the files of single hosts. */
-  private static final int MAX_INSTALLED_PROGRAM_COUNT = 200;
+  private static final int MAX_INSTALLED_PROGRAM_COUNT = 500;
 
   private final Map<String, Map<String, Sum>> runtimeVersionsByName = new HashMap<>();
   private final NavigableSet<String> conflictingRuntimeNames = new TreeSet<>();
