@@ -134,7 +134,8 @@ record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
       mountPoint = mounts.findUnmountedMountPoint(output).map(Path::toString);
     }
     if (mountPoint.isPresent()
-        && InputMounts.isBare(storage, StoragePath.parse(mountPoint.get()), /* mountedFileId= */ "")) {
+        && InputMounts.isBare(
+            storage, StoragePath.parse(mountPoint.get()), /* mountedFileId= */ "")) {
       throw new StorageUnavailableException(
           "The coordinator lacks the output's mount at %s. If that file system is lost, use another job ID"
               .formatted(mountPoint.get()),
