@@ -67,17 +67,18 @@ if [[ $1 == *millrace_record* || $1 == *millrace_wait* ]]; then
   export -f millrace_record millrace_wait
 fi
 
+# With job control, this shell would report a command that has already ended on stderr.
+exec 3>&2 2>/dev/null
 set -m
-"$BASH" -c "$1$check_pipeline" bash <&0 &
+"$BASH" -c "$1$check_pipeline" bash <&0 2>&3 3>&- &
 command_pid=$!
 exec >&-
 (
   while kill -0 $$ && kill -0 $PPID; do sleep 1; done
   kill -KILL -- "-$command_pid"
-) 2>/dev/null &
+) 3>&- &
 watchdog_pid=$!
 set +m
-exec 3>&2 2>/dev/null
 trap 'kill -KILL -- "-$command_pid" "-$watchdog_pid"' EXIT
 wait "$command_pid"
 exit_status=$?
