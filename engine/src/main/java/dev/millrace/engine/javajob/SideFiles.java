@@ -35,7 +35,9 @@ final class SideFiles {
     this.directory = directory;
   }
 
-  Path getJobJar() {
+  /** Counts as a read, so that the worker verifies the jar after the attempt. */
+  synchronized Path getJobJar() {
+    readNames.add(JobSettings.JAR_ARTIFACT_NAME);
     return directory.resolve(JobSettings.JAR_ARTIFACT_NAME);
   }
 

@@ -156,10 +156,24 @@ final class BackgroundChecks {
       String name = call.words().getFirst();
       Pattern mention = Pattern.compile("(?<![\\w./-])" + Pattern.quote(name) + "(?![\\w./-])");
       int callCount = checkedCallCountsByName.merge(name, 1, Integer::sum);
-      if (callCount + 1 == mention.matcher(text).results().count() && !name.matches(".*[$`].*")) {
+      if (callCount + 1 == countMentions(mention) && !name.matches(".*[$`].*")) {
         definitions.getFirst().bodies().forEach(inner -> checkStages(inner, true, false));
       }
     }
+  }
+
+  /** Omits those in the quoted program of awk and the like, which cannot call a function. */
+  private long countMentions(Pattern mention) {
+    return mention.matcher(text).results().count()
+        - syntax.getSimpleCommands().stream()
+            .map(Command::words)
+            .filter(
+                words ->
+                    !words.isEmpty() && words.getFirst().matches("[gm]?awk|sed|jq|perl|python3?"))
+            .flatMap(List::stream)
+            .filter(word -> word.matches("'[^']*'"))
+            .flatMap(word -> mention.matcher(word).results())
+            .count();
   }
 
   private boolean isLoop(Command command) {

@@ -13,8 +13,18 @@ import java.util.stream.Stream;
 final class ShellSyntax {
   private static final String WORD_END = "(?=[ \t\n|&;()<>]|\\\\\n|\\z)";
   private static final String SAME_STATUS = "( \"?\\$\\?\"?)?";
+  private static final String WRAPPER = "(command|exec|env|stdbuf|timeout|xargs)";
+
+  /** An option, number, assignment, quoted text or further wrapper, but no program's name. */
+  private static final String WRAPPER_ARGUMENT =
+      "(?>(-[aI] \\S+|[^a-z./ ]\\S*|\\S*[=\"']\\S*|(io)?nice|nohup|time|" + WRAPPER + ") )";
+
   private static final String PREDICATE =
-      "(?s)((command|exec|env|stdbuf|timeout|xargs) (.* )?)?(\\S*/)?"
+      "(?s)("
+          + WRAPPER
+          + " "
+          + WRAPPER_ARGUMENT
+          + "*)?(\\S*/)?"
           + "(\\w*grep|rg|diff|cmp|test|\\[|expr|let|which)( .*)?";
   private static final Pattern LIST_END =
       Pattern.compile("\\z|\\)|;;|;&|(\\}|then|elif|else|fi|do|done|esac)" + WORD_END);

@@ -261,6 +261,14 @@ class CommandRunnerTest {
         .hasMessageContaining("status 1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"timeout 600 %s --mode diff", "env A=1 %s test", "xargs %s bin/grep"})
+  void argumentOfAWrappedProgramIsNoPredicate(String stage) {
+    remainingLineCount = 0;
+    assertThatThrownBy(() -> runCommand(stage.formatted("sh -c 'exit 1'") + " | sort || true"))
+        .hasMessageContaining("exited with status 1");
+  }
+
   @Test
   void orTrueDoesNotAcceptAnErrorOfGrep() {
     remainingLineCount = 0;
@@ -361,6 +369,7 @@ class CommandRunnerTest {
         "sort <(grep x /dev/null; %s)",
         "{ cd .; [[ -f absent ]] || (%s); } & wait",
         "true | { test -d . && %s; } & wait",
+        "rates() { %s | sort; }; awk '{ rates[$1] = $2 }' <(rates)",
         "parse() { %s | sort; }; join <(parse a) <(parse b | cat)",
         "parse() { %s | sort; return; }; run() (parse); for name in a b; do run >$name & done; wait"
       })
@@ -376,6 +385,7 @@ class CommandRunnerTest {
         "parse() { [ -d . ] && %s; }; parse & wait",
         "cat <(for name in a; do [ -d . ] && %s; done)",
         "cat <(echo a | while read -r name; do %s | sort; done)",
+        "parse() { %s | sort; }; echo parse >&2; cat <(parse)",
         "parse() { %s | sort; }; export -f parse; cat <(parse)"
       })
   @ExpectedFailure(bug = "streaming-subshell-failure-ignored", message = "to raise a throwable")
@@ -444,6 +454,8 @@ class CommandRunnerTest {
         "count() { exec 2>/dev/null; cat absent | wc -l; }; cat <(count)",
         "count() { cat absent | wc -l; }; cat <({ count; } 2>/dev/null)",
         "wc -l < <([ -d . ] && nice grep y)",
+        "wc -l < <(timeout -s KILL 600 env A='a b' nice stdbuf -oL grep y)",
+        "echo y >list; wc -l < <(xargs -a list -I name grep name /dev/null)",
         "first() { yes 0 | head -n 1; }; cat <(first)",
         "repeat() { yes 0 | cat; }; head -n 1 <(repeat)"
       })
