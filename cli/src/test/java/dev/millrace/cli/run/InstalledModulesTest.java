@@ -2,6 +2,7 @@ package dev.millrace.cli.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,6 +60,49 @@ class InstalledModulesTest extends LocalRunFixture {
                 .formatted(modules));
 
     assertThat(computeParts(job, "--reducers=0")).containsExactly("x\t1\n");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "module-at-another-path-mixes-versions", message = "exit code")
+  void upgradeToAnotherPathFailsTheJob() throws IOException {
+    Path newModule = Files.createDirectory(directory.resolve("site-packages")).resolve("rates.py");
+
+    assertThat(runJobThatAppends(newModule, "RATE = 20").exitCode()).as("exit code").isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "unrelated-editable-install-fails-job",
+      message = "easy-install.pth changed while the job ran")
+  void editableInstallOfAnotherProjectDoesNotFailTheJob() throws IOException {
+    Path pathFile =
+        Files.createDirectory(directory.resolve("site-packages")).resolve("easy-install.pth");
+
+    Outcome outcome = runJobThatAppends(pathFile, directory.resolve("other").toString());
+
+    assertThat(outcome.exitCode()).as(outcome.stderr()).isZero();
+  }
+
+  /** The job imports an editable install, and its second map appends {@code line} to a file. */
+  private Outcome runJobThatAppends(Path siteFile, String line) throws IOException {
+    Path sources = Files.createDirectory(directory.resolve("src"));
+    Files.writeString(sources.resolve("rates.py"), "RATE = 1");
+    Files.writeString(siteFile.resolveSibling("easy-install.pth"), sources + "\n");
+    writeInput("a", "x\ny\nz\n");
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            import site
+            site.addsitedir("%s")
+            import rates
+            def map(line):
+                yield line, rates.RATE
+                if line == "y":
+                    with open("%s", "a") as file: print("%s", file=file)
+            """
+                .formatted(siteFile.getParent(), siteFile, line));
+    return runJob(job, "--reducers=0", "--split-size=2");
   }
 
   @Test
