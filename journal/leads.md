@@ -73,6 +73,18 @@ A linked file says whether its bug is fixed.
 | Two stages' counters interleave | [streaming-counters-interleave](bug-streaming-counters-interleave.md) |
 | A lookup's fallback in another class fails the `Text` check | [text-check-fails-converting-subclass](bug-text-check-fails-converting-subclass.md) |
 | Parquet's spill file reaches the scratch limit; a sparse HDFS glob is slow | [parquet-spill-reaches-scratch-limit](bug-parquet-spill-reaches-scratch-limit.md), [sparse-hdfs-glob-is-slow](bug-sparse-hdfs-glob-is-slow.md) |
+| Reruns for slow sources preempt their own job's reducers | [slow-source-reruns-preempt-reducers-repeatedly](bug-slow-source-reruns-preempt-reducers-repeatedly.md), in the coordinator's model |
+| Preemption scans only 64 attempts; a suspended job waits for a stalled one | [confirmation-waits-behind-lower-priority](bug-confirmation-waits-behind-lower-priority.md), [suspended-job-waits-for-stalled-job](bug-suspended-job-waits-for-stalled-job.md), in that model |
+| A leader with a read-only mount refuses submissions | [read-only-leader-refuses-submissions](bug-read-only-leader-refuses-submissions.md) |
+| A data directory that looks absent keeps an ended job's files | [absent-data-directory-keeps-job-files](bug-absent-data-directory-keeps-job-files.md) |
+| An input's mount is absent below a mount point with entries, only on the workers, or while a job ID is repeated | [bare-mount-point-with-entries-fails-job](bug-bare-mount-point-with-entries-fails-job.md), [input-mount-absent-on-workers](bug-input-mount-absent-on-workers.md), [reattach-without-input-mount](bug-reattach-without-input-mount.md) |
+| `cancel` of a failed job prints "Cancelled" | [cancel-of-failed-job-says-cancelled](bug-cancel-of-failed-job-says-cancelled.md) |
+| An installed program that no node has counts as unchanged | [removed-installed-program-reattaches](bug-removed-installed-program-reattaches.md) |
+| Concurrent backfills spell one value differently | [concurrent-backfills-repeat-partition](bug-concurrent-backfills-repeat-partition.md) |
+| An HDFS glob holds its prefetched entries | [hdfs-glob-holds-unmatched-files](bug-hdfs-glob-holds-unmatched-files.md) |
+| `grep nomatch \| cut -f1 \|\| true`, or a status line beside a counter, fails a job | [or-true-after-last-pipeline-fails](bug-or-true-after-last-pipeline-fails.md), [status-beside-counter-fails](bug-status-beside-counter-fails.md) |
+| A reloaded library holds a fixed port or a lock file | [reloaded-library-keeps-port](bug-reloaded-library-keeps-port.md), [reloaded-library-keeps-lock-file](bug-reloaded-library-keeps-lock-file.md) |
+| A log file or a lazy `__version__` counts as a changed program | [log-argument-is-taken-for-program](bug-log-argument-is-taken-for-program.md), [lazy-module-version-fails-job](bug-lazy-module-version-fails-job.md) |
 
 Three more have the cause of a fixed bug, and were not run by themselves: two splits read one record after NULs ([csv-hole-at-split](bug-csv-hole-at-split.md)), an old leader's late
 `StartAttempt` fills a slot ([deposed-leader-deletes-output](bug-deposed-leader-deletes-output.md)), and a group that reaches the scratch limit hangs ([repeated-reducer-hangs](bug-repeated-reducer-hangs.md)).
@@ -105,6 +117,12 @@ Three more have the cause of a fixed bug, and were not run by themselves: two sp
 | `--overwrite=all` does not bypass the refusal of another order of partition columns | Intended, because the other copy would remain. With the whole table as the output, it replaces the table |
 | A 0.3.0 client's `--total-order` job commits other bytes than `--sequential` | Only the files' ranges differ. The concatenated parts are equal |
 | NameNode failover; a log in an encryption zone; two racks | About 25 failovers under overwrites, with Kerberos, TLS and isolation; a real KMS with a restart and deleted keys; 23 jobs under faults |
+| A Router with Kerberos; `ssl-client.xml` | With Router restarts, a failover and a restore; with an https KMS, Kerberos and isolation |
+| Over HTTP without `Idempotency-Key`, the delayed duplicate of a refused submission runs | It does. It has the bytes of a deliberate repetition, so [only the key tells them apart](bug-refused-overwrite-runs-after-owner-commits.md) |
+| `//DEPS` drops a repository's `checksumPolicy` | It does not: `LibrariesTest.followsTheChecksumPolicyOfAMirroredRepository` |
+| `while batch := list(islice(values, 50))` fails | Its last call is a second iteration, which the manual refuses. The message names `values = iter(values)` |
+| A one-word title, or text `NULL` above DuckDB's CSV, is refused without need | Both are ambiguous: [titles](bug-own-one-column-output-with-delimiters.md), [`NULL`](bug-duckdb-null-partition-is-text.md) |
+| The readers differ from 0.3.0 on messy files | 476 generated variants were equal for tables and JSON. In one-column files, 6 misreads became refusals, and one dirty first cell above numbers needs `--header-line` |
 
 ## Not tried
 
@@ -114,28 +132,22 @@ Some have a judgment from reading the code, which is no test. A few were seen on
 
 - No checksum covers the arithmetic of the fold of merged aggregates. By reading, only an error of the processor or memory reaches it.
 - JDK 25.0.3 has [another fault of its JIT compiler](bug-short-array-read-out-of-bounds.md), shown only under `-Xcomp`.
-- For a repeated job ID, an installed program that no node has any more counts as unchanged.
-- Over HTTP without an `Idempotency-Key`, the delayed duplicate of a refused submission can still run.
-- `cancel` of a job that has failed prints "Cancelled" and exits with 0. Seen twice.
-- `//DEPS` drops a repository's `checksumPolicy`, by reading.
-- Concurrent backfills with different spellings of one value; stale reads from an unfenced NameNode.
+- Stale reads from an unfenced NameNode.
+- A repeated job ID skips the check of the input's mounts if its output is gone or its parameters changed, by reading.
+- An unreadable last partition skips a backfill's check of the format, by reading. That is intended: a job needs no access to other partitions.
 
 **Hang, crash or wrong failure**
 
-- With 86 workers of two slots on 8 overloaded cores, reruns for slow sources preempted their own job's reducers 1,429 times, and 21 reduces finished in 200 s. `Preemptor.mayDisplaceReducers` has no limit for one reducer. Seen once.
-- Preemption scans only 64 attempts, so a confirmation may wait behind a lower priority on a very large host.
-- A job that is suspended for disk space may wait for one that is stalled on storage.
-- A leader with a read-only mount may refuse submissions without a takeover, and keep a cancelled job's staging directory.
-- A data directory that looks absent for a while keeps an ended job's files.
-- A job fails while its input's mount is absent if the bare mount point has entries, by reading. A flapping output mount failed a pipeline's restart once.
-- Reattaching while the input's mount is absent exits with 2, and calls a pipeline's input changed. Seen once.
-- A reloaded library that listens on a fixed port may fail.
-- `grep nomatch | cut -f1 || true` fails its job, and so does a status line beside another stage's counter. Each seen once.
-- An HDFS glob holds up to 1,000,000 prefetched entries, whose memory was not measured.
+- A lazy unmount of a data directory, which leaves a bare mount point, may keep an ended job's files.
+- A last attempt of several slots may wait behind a task of equal priority that was preempted twice, by reading.
+- A backfill that was submitted during another job's swap of its partition was refused with "No such file or directory". Seen once.
+- `cluster start` on a running cluster of 0.3.0 printed nothing for 100 s. Seen once.
+- After a restart of the KMS, jobs in encryption zones waited about 60 s for a new token.
+- A flapping output mount failed a pipeline's restart once.
 - A benchmark once stalled before its first job.
 
 **Configurations**
 
-- The billing rollup's full shape on HDFS or off loopback; the loss of a rack; `distcp` of a state directory; a Router with Kerberos.
-- Clock skew between coordinators; an input's mount that is absent only on the workers; the query for installed programs under isolation.
+- The billing rollup's full shape on HDFS or off loopback; the loss of a rack; `distcp` of a state directory.
+- Clock skew between coordinators; replacing the keys while jobs are active.
 - Files that real Hive or Trino wrote; the Gradle example. `bin/test-release` builds the Maven example.
