@@ -149,7 +149,8 @@ final class JoinKeyTracker implements Mapper<Object, Object, Object>, Emitter<Ob
           ? text.contentEquals(string)
           : text.equals(columnText)) {
         candidate.observeKey(text);
-      } else if (candidate.matchCount == 0 && candidate.keyCount == TRIAL_KEY_COUNT) {
+      } else if (hasDigit(text)
+          || (candidate.matchCount == 0 && candidate.keyCount == TRIAL_KEY_COUNT)) {
         candidates.remove(index);
       }
     }
@@ -158,6 +159,11 @@ final class JoinKeyTracker implements Mapper<Object, Object, Object>, Emitter<Ob
   @Override
   public Counter getCounter(String name) {
     return Objects.requireNonNull(output).getCounter(name);
+  }
+
+  /** Another key with a digit may be converted or derived, unlike "ALL" or "unknown". */
+  private static boolean hasDigit(Text key) {
+    return key.toString().chars().anyMatch(Character::isDigit);
   }
 
   private static Text toText(Object textOrString) {

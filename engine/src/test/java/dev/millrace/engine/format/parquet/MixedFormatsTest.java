@@ -377,6 +377,37 @@ final class MixedFormatsTest {
     assertThat(tester.runPipeline().get("joined").getRows()).containsExactlyInAnyOrder("1", "2.10");
   }
 
+  static class JoinConverted extends JoinTexts {
+    @Override
+    public void mapLeft(TextRow row, Emitter<String, Void> output) {
+      output.emit(row.value().replace("1.5", "1.50"), null);
+      if (row.value().contains("-")) {
+        output.emit(row.value().substring(0, "2027-01".length()), null);
+      }
+    }
+  }
+
+  static class JoinConvertedInputs implements Pipeline {
+    @Override
+    public void define(Graph graph) {
+      graph
+          .addJoin("joined", JoinConverted.class, graph.getInput(), graph.getInput("right"))
+          .publish();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"unnest([2.25, 1.5]) | 1.50 | 2.25", "DATE '2027-01-07' | 2027-01 | 2027-01-07"})
+  void mapperMayConvertSomeKeysOrDeriveOthers(String expression, String first, String second)
+      throws Exception {
+    JobTester tester =
+        createJoinTester(JoinConvertedInputs.class, expression, toCsv(first + "\n" + second));
+    assertThat(tester.runPipeline().get("joined").getRows())
+        .containsExactlyInAnyOrder(first, second);
+  }
+
   static class CopyTexts implements Mapper<TextRow, String, TextRow> {
     @Override
     public void map(TextRow row, Emitter<String, TextRow> output) {

@@ -623,7 +623,12 @@ class AmbiguousLinesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Country\nann|unknown\nbob|5\njoe|7\n", "\"Report\"\ncost\n1\n2\n"})
+  @ValueSource(
+      strings = {
+        "Country\nann|unknown\nbob|5\njoe|7\n",
+        "\"Report\"\ncost\n1\n2\n",
+        "\"Daily report\"\n\nCampaign ID\nc1\nc2\n"
+      })
   @ExpectedFailure(bug = "own-one-column-output-with-delimiters", message = "to raise a throwable")
   void oneColumnInTheFormOfAnOrdinaryFileNeedsAnOption(String content) {
     assertThatThrownBy(createTester(PrintLines.class, "a", content).enableHeader()::runJob)
