@@ -322,6 +322,28 @@ class LibrariesTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "closed-hsqldb-file-doubles-library-state", message = "[1L, 2L, 3L]")
+  void initializationDoesNotAddToALibraryThatHasReleasedItsLock() throws Exception {
+    Path library =
+        compileLibrary(
+            """
+            package org.other;
+            public class Library {
+              static long count;
+              public static Long copyRow() throws Exception {
+                try (var file = new java.io.FileOutputStream("%s")) { file.getChannel().tryLock(); }
+                return ++count;
+              }
+            }
+            """
+                .formatted(directory.resolve("lock")));
+    String job =
+        JOB.formatted(
+            "static Long table;", "table == null ? table = org.other.Library.copyRow() : table");
+    assertThat(runTasks(job, library)).containsExactly(1L, 1L, 1L);
+  }
+
+  @Test
   void libraryWithJniIsKeptAfterALazyInitializer() throws Exception {
     Path library =
         compileLibrary(

@@ -288,6 +288,23 @@ class StreamingJobTest extends LocalRunFixture {
   }
 
   @Test
+  @ExpectedFailure(bug = "file-name-with-grep-hides-crash", message = "exit code after a crash")
+  void crashOfAProgramWhoseNameContainsGrepFails() throws IOException {
+    failureOfASubstitutionOrBackgroundProcessFails(
+        "cat - <([ -d . ] && sh -c 'exit 1' billingreport)");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "outer-redirection-fails-silenced-function",
+      message = "process substitution or background job")
+  void outerRedirectionSilencesAFunctionInASubstitution() throws IOException {
+    writeInput("a", "a\n");
+    String mapper = "load() { cat absent | cut -f1; }; { cat - <(load); } 2>/dev/null";
+    assertThat(computeParts("--mapper", mapper, "--reducers=0")).containsExactly("a\n");
+  }
+
+  @Test
   @ExpectedFailure(bug = "python-none-set-order-commits", message = "hash(None) is an address")
   void hashOfNoneIsFixedInTheInterpreterOfACommand() throws IOException {
     writeInput("a", "a\n");
