@@ -408,7 +408,8 @@ class CommandRunnerTest {
         "head -n 1 <(sh -c 'trap : PIPE; while echo 0; do :; done; exit 1' | cat)",
         "echo 0 >file; cat <(< file) <( ) | sort -u | sed /^$/d; [ -s file ]",
         "echo 0 2> >(grep -v noise >&2)",
-        "cat <(exit 3); wait $!; echo $(($? - 3))",
+        // In bash 5.2, wait may return -1 for a substitution that exits at once.
+        "{ echo >file; cat; } < <(until [ -s file ]; do :; done; exit 3); wait $!; echo $(($? - 3))",
         "sed s/x/0/ <&0 & wait",
         "sed s/x/0/ | sort >file & wait; cat file",
         "sed s/x/0/ </dev/stdin & wait",
