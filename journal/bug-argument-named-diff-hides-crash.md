@@ -9,4 +9,4 @@ Found by a model checking the fixes of job programs. `timeout 600 python3 report
 
 **Test.** `CommandRunnerTest.argumentOfAWrappedProgramIsNoPredicate`.
 
-**Cost.** A `grep` behind a wrapper and another program has no exemption.
+**Cost.** Before `|| true`, a `grep` behind a wrapper and another program has no exemption.

@@ -305,6 +305,13 @@ class StreamingJobTest extends LocalRunFixture {
   }
 
   @Test
+  void wrappedGrepInASubstitutionMayFindNothing() throws IOException {
+    writeInput("a", "a\n");
+    String mapper = "cat - <(timeout 600 sh -c 'echo b | grep refund')";
+    assertThat(computeParts("--mapper", mapper, "--reducers=0")).containsExactly("a\n");
+  }
+
+  @Test
   @ExpectedFailure(bug = "python-none-set-order-commits", message = "hash(None) is an address")
   void hashOfNoneIsFixedInTheInterpreterOfACommand() throws IOException {
     writeInput("a", "a\n");

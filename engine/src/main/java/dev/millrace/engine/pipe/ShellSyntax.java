@@ -19,13 +19,20 @@ final class ShellSyntax {
   private static final String WRAPPER_ARGUMENT =
       "(?>(-[aI] \\S+|[^a-z./ ]\\S*|\\S*[=\"']\\S*|(io)?nice|nohup|time|" + WRAPPER + ") )";
 
-  private static final String PREDICATE =
+  private static final String CERTAIN_PREDICATE =
       "(?s)("
           + WRAPPER
           + " "
           + WRAPPER_ARGUMENT
           + "*)?(\\S*/)?"
           + "(\\w*grep|rg|diff|cmp|test|\\[|expr|let|which)( .*)?";
+
+  /**
+   * Includes a grep that a wrapper's program may run, as in {@code timeout 9 sh -c 'a | grep b'}.
+   */
+  private static final String PREDICATE =
+      CERTAIN_PREDICATE + "|" + WRAPPER + " (.* )?(\\S*/)?\\w*grep( .*)?";
+
   private static final Pattern LIST_END =
       Pattern.compile("\\z|\\)|;;|;&|(\\}|then|elif|else|fi|do|done|esac)" + WORD_END);
   private static final Pattern COMMAND_END = Pattern.compile("\\z|[\n|;)]|&(?!>)");
@@ -280,7 +287,7 @@ final class ShellSyntax {
             stages.getFirst(),
             lastPipelines.stream()
                 .flatMap(pipeline -> pipeline.reversed().stream().skip(1))
-                .filter(stage -> matchesWords(List.of(stage), PREDICATE))
+                .filter(stage -> matchesWords(List.of(stage), CERTAIN_PREDICATE))
                 .toList());
       }
       if (operator.equals("&&") || matchesWords(stages, "true|:")) {
