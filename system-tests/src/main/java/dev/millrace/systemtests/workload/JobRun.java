@@ -120,12 +120,31 @@ public final class JobRun {
     if (status.summary().state().isTerminal()) {
       recordOutcome(status.summary().state() == JobState.COMMITTED, status.counters());
     } else if (status.summary().reduces().finished() > committedReduces.size()) {
-      List<AttemptView> attempts =
-          client.findAttempts(jobId).orElse(List.of()).stream()
-              .filter(attempt -> attempt.kind() == TaskKind.REDUCE)
-              .toList();
-      // Read second, so that it is at least the epoch of the leader that listed the attempts.
-      client.findMetrics().ifPresent(metrics -> recordCommittedReduces(attempts, metrics.epoch()));
+      client.findMetrics().ifPresent(metrics -> recordDurableReduces(metrics.epoch()));
+    }
+  }
+
+  /**
+   * An attempt is listed as succeeded before its log record is durable, whereas a status counts
+   * only durable winners. The listed winners are thus committed if the same leader then counts as
+   * many.
+   */
+  private void recordDurableReduces(int epoch) {
+    List<AttemptView> attempts =
+        client.findAttempts(jobId).orElse(List.of()).stream()
+            .filter(attempt -> attempt.kind() == TaskKind.REDUCE)
+            .toList();
+    long winnerCount =
+        attempts.stream()
+            .filter(attempt -> attempt.state() == AttemptState.SUCCEEDED)
+            .map(AttemptView::taskIndex)
+            .distinct()
+            .count();
+    int durableCount =
+        client.findStatus(jobId).map(status -> status.summary().reduces().finished()).orElse(0);
+    if (durableCount >= winnerCount
+        && client.findMetrics().filter(metrics -> metrics.epoch() == epoch).isPresent()) {
+      recordCommittedReduces(attempts, epoch);
     }
   }
 
