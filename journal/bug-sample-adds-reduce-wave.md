@@ -6,3 +6,4 @@ Found by a model comparing the tests with those of 0.2.0.
 - **Cause:** Every stage is now verified, also one that fills its slots.
 - **Status:** Open, as a matter of speed. The earlier code met the bound by leaving such a stage unverified.
 - **Test:** `VerificationTest.theSampleDelaysNothingAfterAShortWaveOfMaps`, an expected failure.
+- **Cost:** The 0.9 s above, in the model.

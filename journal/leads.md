@@ -122,6 +122,7 @@ Three more have the cause of a fixed bug, and were not run by themselves: two sp
 | `//DEPS` drops a repository's `checksumPolicy` | It does not: `LibrariesTest.followsTheChecksumPolicyOfAMirroredRepository` |
 | `while batch := list(islice(values, 50))` fails | Its last call is a second iteration, which the manual refuses. The message names `values = iter(values)` |
 | A one-word title, or text `NULL` above DuckDB's CSV, is refused without need | Both are ambiguous: [titles](bug-own-one-column-output-with-delimiters.md), [`NULL`](bug-duckdb-null-partition-is-text.md) |
+| Apache Derby cannot create a database in a job | The cause is the documented root locale. [The manual](../docs/api.md) names the URL attribute that avoids it |
 | The readers differ from 0.3.0 on messy files | 476 generated variants were equal for tables and JSON. In one-column files, 6 misreads became refusals, and one dirty first cell above numbers needs `--header-line` |
 
 ## Not tried
@@ -134,6 +135,8 @@ Some have a judgment from reading the code, which is no test. A few were seen on
 - JDK 25.0.3 has [another fault of its JIT compiler](bug-short-array-read-out-of-bounds.md), shown only under `-Xcomp`.
 - Stale reads from an unfenced NameNode.
 - A repeated job ID skips the check of the input's mounts if its output is gone or its parameters changed, by reading.
+- A visible marker file in a bare mount point hides an absent mount from a repeated job ID, by reading.
+- A backfill without rows on HDFS may skip the checks of its header and partition columns, by reading.
 - An unreadable last partition skips a backfill's check of the format, by reading. That is intended: a job needs no access to other partitions.
 
 **Hang, crash or wrong failure**
@@ -142,6 +145,8 @@ Some have a judgment from reading the code, which is no test. A few were seen on
 - A last attempt of several slots may wait behind a task of equal priority that was preempted twice, by reading.
 - A backfill that was submitted during another job's swap of its partition was refused with "No such file or directory". Seen once.
 - `cluster start` on a running cluster of 0.3.0 printed nothing for 100 s. Seen once.
+- `<([ -d x ] && command -v tool)`, and a final `read` at the end of a file, failed a streaming job with status 1. Each seen once.
+- A repeated job ID was refused for a module that its tasks had extracted outside their directory, and deleted. Seen once.
 - After a restart of the KMS, jobs in encryption zones waited about 60 s for a new token.
 - A flapping output mount failed a pipeline's restart once.
 - A benchmark once stalled before its first job.

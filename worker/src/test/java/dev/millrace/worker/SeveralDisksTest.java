@@ -11,6 +11,7 @@ import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.testsupport.ExpectedFailure;
 import dev.millrace.worker.disk.JobPaths;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -109,6 +110,24 @@ final class SeveralDisksTest {
     Files.move(detached, directory.resolve("data"));
 
     await().atMost(Duration.ofMinutes(1)).until(() -> !Files.exists(getPaths("data").directory()));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "recreated-data-directory-keeps-job-files", message = "job files remain")
+  void deletesAJobFromADirectoryThatWasRecreatedWhileItWasAbsent() throws Exception {
+    // A recreated root lacks these two. The root itself stays, because disk probes write to it.
+    Path lockFile = directory.resolve("data/millrace-worker.lock");
+    Path detachedLock = Files.move(lockFile, directory.resolve("detached.lock"));
+    Path detachedJob = Files.move(getPaths("data").directory(), directory.resolve("detached"));
+    worker.removeJob(job);
+    await().atMost(Duration.ofMinutes(1)).until(() -> !Files.exists(getPaths("extra").directory()));
+
+    Files.move(detachedJob, getPaths("data").directory());
+    Files.move(detachedLock, lockFile);
+
+    await("job files remain")
+        .atMost(Duration.ofSeconds(8))
+        .until(() -> !Files.exists(getPaths("data").directory()));
   }
 
   @Test

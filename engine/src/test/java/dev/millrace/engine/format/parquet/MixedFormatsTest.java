@@ -408,6 +408,16 @@ final class MixedFormatsTest {
         .containsExactlyInAnyOrder(first, second);
   }
 
+  @Test
+  @ExpectedFailure(bug = "join-with-unchanged-split-is-refused", message = "two keys")
+  void mapperMayConvertTheKeysOfOnlySomeSplits() throws Exception {
+    JobTester tester =
+        createJoinTester(JoinConvertedInputs.class, "1.5", toCsv("1.50\n2.25"))
+            .addInputFile("c.parquet", writeParquet("2.25"));
+    assertThat(tester.runPipeline().get("joined").getRows())
+        .containsExactlyInAnyOrder("1.50", "2.25");
+  }
+
   static class CopyTexts implements Mapper<TextRow, String, TextRow> {
     @Override
     public void map(TextRow row, Emitter<String, TextRow> output) {
