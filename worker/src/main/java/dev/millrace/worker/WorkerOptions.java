@@ -16,6 +16,8 @@ import java.util.stream.Stream;
  */
 public record WorkerOptions(
     String workerId,
+    String zone,
+    boolean isReclaimable,
     List<HostPort> coordinators,
     Path keyDirectory,
     List<Path> dataDirectories,
@@ -39,6 +41,8 @@ public record WorkerOptions(
             .find(ConfigKeys.WORKER_ID)
             .orElseGet(
                 () -> host + "-" + HexFormat.of().toHexDigits(dataDirectory.toString().hashCode())),
+        config.find(ConfigKeys.WORKER_ZONE).orElse(""),
+        config.get(ConfigKeys.WORKER_RECLAIMABLE),
         config.get(ConfigKeys.COORDINATORS),
         config.get(ConfigKeys.KEY_DIRECTORY),
         Stream.concat(

@@ -75,6 +75,8 @@ public final class WorkerServer implements AutoCloseable {
     Register identity =
         Register.newBuilder()
             .setWorkerId(options.workerId())
+            .setZone(options.zone())
+            .setReclaimable(options.isReclaimable())
             .setIsolatesUsers(options.isolatesUsers())
             .setBuildId(BuildId.CURRENT)
             .setIncarnation(new SecureRandom().nextLong())

@@ -77,6 +77,13 @@ public final class ConfigKeys {
   /** Unique in the cluster. If absent, it is derived from the host and the data directory. */
   public static final ConfigKey<String> WORKER_ID = registerKey(ofText("worker.id", null));
 
+  /** The failure domain: workers of one zone may be lost together. */
+  public static final ConfigKey<String> WORKER_ZONE = registerKey(ofText("worker.zone", null));
+
+  /** Whether the machine may be taken away at any time, as a spot instance may. */
+  public static final ConfigKey<Boolean> WORKER_RECLAIMABLE =
+      registerKey(ofFlag("worker.reclaimable"));
+
   public static final ConfigKey<Path> WORKER_DATA_DIRECTORY =
       registerKey(ofPath("worker.data-directory"));
 

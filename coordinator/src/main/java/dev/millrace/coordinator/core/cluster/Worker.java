@@ -38,6 +38,8 @@ public final class Worker extends Attachable {
   private final String id;
   private final long incarnation;
   private final Host host;
+  private final String zone;
+  private final boolean isReclaimable;
   private final ShuffleSource source;
   private final int slotCount;
   private final long taskMemoryBytes;
@@ -87,6 +89,8 @@ public final class Worker extends Attachable {
     this.host = host;
     id = register.getWorkerId();
     incarnation = register.getIncarnation();
+    zone = register.getZone();
+    isReclaimable = register.getReclaimable();
     source =
         ShuffleSource.newBuilder()
             .setWorkerId(id)
@@ -116,6 +120,20 @@ public final class Worker extends Attachable {
 
   public Host getHost() {
     return host;
+  }
+
+  /** Returns its {@code worker.zone}, which is empty if it is not configured. */
+  public String getZone() {
+    return zone;
+  }
+
+  public boolean isReclaimable() {
+    return isReclaimable;
+  }
+
+  /** Returns whether it is about to leave, and therefore hands over its shuffle files. */
+  public boolean isDecommissioning() {
+    return isDraining;
   }
 
   public ShuffleSource getSource() {
