@@ -50,7 +50,7 @@ final class MapOutputCompatibilityTest {
           Files.readAllBytes(worker.getPaths(job).getMapOutputFile(ended.getAttempt()));
       assertThat(HexFormat.of().formatHex(Digests.createSha256().digest(content)))
           .as("the map output's SHA-256; change it together with Handshake.PROTOCOL_VERSION")
-          .isEqualTo("10d591605a161910e025adb49a4f3e5d2a0a1d60d81d50a8f9fb79119bb66a98");
+          .isEqualTo("96ae84be0122e236d2930ea0ece2242019dd87e3b021955a5d9679b1044f8167");
     }
   }
 }

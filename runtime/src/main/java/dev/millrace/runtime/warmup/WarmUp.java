@@ -14,7 +14,7 @@ import dev.millrace.runtime.task.TaskDefinition;
 import dev.millrace.runtime.task.TaskResources;
 import dev.millrace.shuffle.memory.TaskMemory;
 import dev.millrace.shuffle.merge.SegmentStore;
-import dev.millrace.shuffle.segment.MapOutputFile;
+import dev.millrace.shuffle.segment.LocalShuffleFile;
 import dev.millrace.shuffle.segment.PartitionRange;
 import dev.millrace.shuffle.segment.SegmentEncoding;
 import dev.millrace.storage.InputFile;
@@ -24,11 +24,9 @@ import dev.millrace.storage.routing.RoutingStorage;
 import dev.millrace.table.layout.IncompleteNames;
 import dev.millrace.table.listing.InputLister;
 import dev.millrace.table.manifest.InputSplit;
-import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -138,7 +136,7 @@ public final class WarmUp {
             defineTask.apply(index),
             directory.resolve(index % FILE_COUNT + step.inputSuffix()),
             resources);
-        moveSegments(index, segments);
+        moveSegments(segments);
       }
       for (int index = 0; index < step.partitionCount(); index++) {
         runTask(new ReduceTask(defineTask.apply(index), resources, segments));
@@ -156,14 +154,9 @@ public final class WarmUp {
     runTask(new MapTask(definition, resources, split, 0, getMapOutputPath()));
   }
 
-  private void moveSegments(int mapIndex, SegmentStore segments) throws IOException {
-    try (MapOutputFile output = MapOutputFile.open(getMapOutputPath());
-        var input = new BufferedInputStream(Files.newInputStream(getMapOutputPath()))) {
-      long[] offsets = output.readSegmentOffsets(0, output.getPartitionCount());
-      long[] lengths = new long[output.getPartitionCount()];
-      Arrays.setAll(lengths, index -> offsets[index + 1] - offsets[index]);
-      input.skipNBytes(offsets[0]);
-      segments.acceptSegments(new int[] {mapIndex}, 0, lengths, input);
+  private void moveSegments(SegmentStore segments) throws IOException {
+    try (LocalShuffleFile output = LocalShuffleFile.open(getMapOutputPath())) {
+      output.deliverSegments(new PartitionRange(0, output.getPartitionCount()), segments);
     }
     Files.delete(getMapOutputPath());
   }

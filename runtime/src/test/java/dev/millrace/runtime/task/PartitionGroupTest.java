@@ -33,7 +33,7 @@ class PartitionGroupTest {
     List<MapOutput> outputs = worker.runMaps(program);
     try (SegmentStore segments = worker.createStore(RANGE, MAP_COUNT)) {
       for (int mapIndex = 0; mapIndex < MAP_COUNT; mapIndex++) {
-        TaskFixture.deliverSegments(segments, RANGE, outputs.get(mapIndex).file(), mapIndex);
+        TaskFixture.deliverSegments(segments, RANGE, outputs.get(mapIndex).file());
         assertThat(worker.memory.getReservedBytes()).isLessThan(memoryBytes);
       }
       List<Long> spillLengths =
@@ -61,11 +61,11 @@ class PartitionGroupTest {
     bytes[bytes.length - 1] ^= 1;
     Path corrupt = Files.write(directory.resolve("corrupt"), bytes);
     try (SegmentStore segments = worker.createStore(RANGE, 1)) {
-      assertThatThrownBy(() -> TaskFixture.deliverSegments(segments, RANGE, corrupt, 0))
+      assertThatThrownBy(() -> TaskFixture.deliverSegments(segments, RANGE, corrupt))
           .hasMessageContaining("partition 7");
       assertThat(segments.getAcceptedBytes()).isZero();
       assertThat(worker.memory.getReservedBytes()).isZero();
-      assertThat(TaskFixture.deliverSegments(segments, RANGE, file, 0)).isTrue();
+      assertThat(TaskFixture.deliverSegments(segments, RANGE, file)).isTrue();
       worker.createReduce(program, 0, segments).run();
     }
     assertValuesInMapOrder(program, 1);
@@ -77,9 +77,9 @@ class PartitionGroupTest {
     ScriptedProgram program = createProgram(2);
     List<MapOutput> outputs = worker.runMaps(program);
     try (SegmentStore segments = worker.createStore(RANGE, 2)) {
-      TaskFixture.deliverSegments(segments, RANGE, outputs.get(0).file(), 0);
+      TaskFixture.deliverSegments(segments, RANGE, outputs.get(0).file());
       segments.dropPartition(0);
-      TaskFixture.deliverSegments(segments, new PartitionRange(1, 7), outputs.get(1).file(), 1);
+      TaskFixture.deliverSegments(segments, new PartitionRange(1, 7), outputs.get(1).file());
       assertThatThrownBy(worker.createReduce(program, 0, segments)::run)
           .hasFieldOrPropertyWithValue("kind", TaskFailure.Kind.CANCELLED);
       worker.createReduce(program, 1, segments).run();

@@ -15,11 +15,14 @@ import dev.millrace.runtime.task.TaskFixture.MapOutput;
 import dev.millrace.runtime.task.TaskResult.MapSummary;
 import dev.millrace.runtime.task.TaskResult.ReduceSummary;
 import dev.millrace.shuffle.merge.OutputMerger;
+import dev.millrace.shuffle.merge.SegmentStore;
 import dev.millrace.shuffle.segment.CorruptSegmentException;
-import dev.millrace.shuffle.segment.MapOutputFile;
+import dev.millrace.shuffle.segment.LocalShuffleFile;
+import dev.millrace.shuffle.segment.PartitionRange;
 import dev.millrace.shuffle.segment.SegmentCompression;
 import dev.millrace.shuffle.segment.SegmentEncoding;
-import dev.millrace.shuffle.segment.SegmentIdentity;
+import dev.millrace.shuffle.segment.ShuffleFile;
+import dev.millrace.shuffle.segment.ShuffleMembers;
 import dev.millrace.shuffle.segment.ShuffleTotals;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
@@ -148,6 +151,41 @@ class SegmentIntegrityTest {
     assertThat(deliverSegment(task, 2, outputs.get(2).readSegment(0))).isTrue();
     assertThat(deliverSegment(task, new int[] {0, 2}, merged)).as("it repeats map 2").isFalse();
     assertThat(deliverSegment(task, 0, outputs.get(0).readSegment(0))).isTrue();
+  }
+
+  @Test
+  void readsAReplicaWithAtMostTwoRequestsAndRejectsAStaleOne() throws IOException {
+    worker.partitionCount = 3;
+    ScriptedProgram program = createProgram(400, "first");
+    MapOutput output = worker.runMap(program, 0);
+    byte[] content = Files.readAllBytes(output.file());
+    byte[] stale = Files.readAllBytes(worker.runMap(createProgram(400, "other"), 0).file());
+    int dataOffset = (int) ShuffleFile.getDataOffset(1, 3);
+    var range = new PartitionRange(1, 2);
+
+    for (int prefixBytes : new int[] {dataOffset, content.length}) {
+      List<Long> offsets = new ArrayList<>();
+      ShuffleFile.RangeSource source =
+          (offset, length) -> {
+            offsets.add(offset);
+            return new ByteArrayInputStream(content, (int) offset, (int) length);
+          };
+      try (SegmentStore segments = worker.createStore(range, 1)) {
+        ShuffleFile file = ShuffleFile.open("replica", source, content.length, prefixBytes);
+        assertThat(file.getMembers()).isEqualTo(ShuffleMembers.ofMap(0, output.summary().digest()));
+        assertThat(file.deliverSegments(range, segments)).isTrue();
+        assertThat(offsets).hasSize(prefixBytes == dataOffset ? 2 : 1);
+      }
+    }
+    ShuffleFile.RangeSource replacedSource =
+        (offset, length) ->
+            new ByteArrayInputStream(offset == 0 ? content : stale, (int) offset, (int) length);
+    try (SegmentStore segments = worker.createStore(range, 1)) {
+      ShuffleFile file = ShuffleFile.open("replica", replacedSource, content.length, dataOffset);
+      assertThatThrownBy(() -> file.deliverSegments(range, segments))
+          .isInstanceOf(CorruptSegmentException.class)
+          .hasMessageContaining("another version");
+    }
   }
 
   @ParameterizedTest
@@ -319,12 +357,9 @@ class SegmentIntegrityTest {
   }
 
   private void verifyFile(Path file) throws IOException {
-    try (MapOutputFile output = MapOutputFile.open(file)) {
-      for (int partition = 0;
-          partition < Math.max(worker.partitionCount, output.getPartitionCount());
-          partition++) {
-        output.verifySegment(new SegmentIdentity(0, partition), worker.encoding);
-      }
+    try (LocalShuffleFile output = LocalShuffleFile.open(file)) {
+      output.verifySegments(
+          new PartitionRange(0, worker.partitionCount), worker.encoding, (_, digest) -> digest);
     }
   }
 

@@ -6,7 +6,7 @@ import dev.millrace.runtime.task.TaskResult.MapSummary;
 import dev.millrace.runtime.task.TaskResult.ReduceSummary;
 import dev.millrace.shuffle.memory.TaskMemory;
 import dev.millrace.shuffle.merge.SegmentStore;
-import dev.millrace.shuffle.segment.MapOutputFile;
+import dev.millrace.shuffle.segment.LocalShuffleFile;
 import dev.millrace.shuffle.segment.PartitionRange;
 import dev.millrace.shuffle.segment.SegmentCompression;
 import dev.millrace.shuffle.segment.SegmentEncoding;
@@ -15,7 +15,6 @@ import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.routing.RoutingStorage;
 import dev.millrace.table.manifest.InputSplit;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -83,9 +82,9 @@ final class TaskFixture {
   }
 
   static byte[] readSegment(Path file, int partition) throws IOException {
-    try (MapOutputFile output = MapOutputFile.open(file);
+    try (LocalShuffleFile output = LocalShuffleFile.open(file);
         InputStream input = Files.newInputStream(file)) {
-      MapOutputFile.SegmentRange range = output.locateSegment(partition);
+      LocalShuffleFile.SegmentRange range = output.locateSegment(partition);
       input.skipNBytes(range.offset());
       return input.readNBytes((int) range.length());
     }
@@ -101,18 +100,11 @@ final class TaskFixture {
     return task.acceptSegment(mapIndexes, segment.length, new ByteArrayInputStream(segment));
   }
 
-  static boolean deliverSegments(
-      SegmentStore segments, PartitionRange range, Path file, int... mapIndexes)
+  static boolean deliverSegments(SegmentStore segments, PartitionRange range, Path file)
       throws IOException {
-    var bytes = new ByteArrayOutputStream();
-    long[] lengths = new long[range.count()];
-    for (int index = 0; index < lengths.length; index++) {
-      byte[] segment = readSegment(file, range.first() + index);
-      bytes.writeBytes(segment);
-      lengths[index] = segment.length;
+    try (LocalShuffleFile output = LocalShuffleFile.open(file)) {
+      return output.deliverSegments(range, segments);
     }
-    return segments.acceptSegments(
-        mapIndexes, range.first(), lengths, new ByteArrayInputStream(bytes.toByteArray()));
   }
 
   MapTask createMap(JobProgram program, int mapIndex, Path outputFile) {

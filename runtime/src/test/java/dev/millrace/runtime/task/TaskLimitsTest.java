@@ -134,7 +134,7 @@ class TaskLimitsTest {
     // The first round loads classes.
     for (int round = 0; round < 2; round++) {
       long startBytes = threads.getCurrentThreadAllocatedBytes();
-      try (var scanner = new SegmentScanner(file, new int[] {0}, worker.partitionCount);
+      try (var scanner = new SegmentScanner(file, worker.partitionCount);
           var codec = new SegmentCodec(worker.encoding)) {
         scanner.openNextSegment(codec, 100);
       }

@@ -4,14 +4,17 @@ import dev.millrace.format.record.Aggregates;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.format.record.TaskFailure;
 import dev.millrace.shuffle.aggregate.FoldedRecords;
+import dev.millrace.shuffle.segment.CorruptSegmentException;
 import dev.millrace.shuffle.segment.FingerprintFunction;
 import dev.millrace.shuffle.segment.MergedOutputWriter;
 import dev.millrace.shuffle.segment.RecordCursor;
 import dev.millrace.shuffle.segment.RecordHasher;
 import dev.millrace.shuffle.segment.SegmentCodec;
 import dev.millrace.shuffle.segment.SegmentEncoding;
+import dev.millrace.shuffle.segment.SegmentIdentity;
 import dev.millrace.shuffle.segment.SegmentScanner;
 import dev.millrace.shuffle.segment.SegmentSummary;
+import dev.millrace.shuffle.segment.ShuffleMembers;
 import dev.millrace.shuffle.segment.ShuffleTotals;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -57,21 +60,30 @@ public record OutputMerger(
    */
   public long mergeOutputs(List<Input> inputs, Path target, BooleanSupplier isCancelled)
       throws IOException {
-    int[] mapIndexes =
-        inputs.stream().flatMapToInt(input -> Arrays.stream(input.mapIndexes())).toArray();
     List<SegmentScanner> scanners = new ArrayList<>();
-    try (var codec = new SegmentCodec(encoding);
-        var output = new MergedOutputWriter(target, encoding, mapIndexes, partitionCount)) {
+    try (var codec = new SegmentCodec(encoding)) {
       for (Input input : inputs) {
-        scanners.add(new SegmentScanner(input.file(), input.mapIndexes(), partitionCount));
-      }
-      for (int partition = 0; partition < partitionCount; partition++) {
-        if (isCancelled.getAsBoolean()) {
-          throw new TaskFailure(TaskFailure.Kind.CANCELLED, "The merge was cancelled");
+        scanners.add(new SegmentScanner(input.file(), partitionCount));
+        if (!scanners
+            .getLast()
+            .getMembers()
+            .getIdentity(0)
+            .equals(SegmentIdentity.ofMaps(input.mapIndexes(), 0))) {
+          throw new CorruptSegmentException(
+              input.file() + " holds other maps than " + Arrays.toString(input.mapIndexes()));
         }
-        mergePartition(scanners, codec, partition, mapIndexes[0], output);
       }
-      return output.finish();
+      ShuffleMembers members =
+          joinMembers(scanners.stream().map(SegmentScanner::getMembers).toList());
+      try (var output = new MergedOutputWriter(target, encoding, members, partitionCount)) {
+        for (int partition = 0; partition < partitionCount; partition++) {
+          if (isCancelled.getAsBoolean()) {
+            throw new TaskFailure(TaskFailure.Kind.CANCELLED, "The merge was cancelled");
+          }
+          mergePartition(scanners, codec, partition, members.mapIndexes()[0], output);
+        }
+        return output.finish();
+      }
     } catch (UncheckedIOException e) {
       throw e.getCause();
     } finally {
@@ -79,6 +91,13 @@ public record OutputMerger(
         scanner.close();
       }
     }
+  }
+
+  private ShuffleMembers joinMembers(List<ShuffleMembers> inputs) {
+    return new ShuffleMembers(
+        inputs.stream().flatMapToInt(input -> Arrays.stream(input.mapIndexes())).toArray(),
+        inputs.stream().flatMapToLong(input -> Arrays.stream(input.digests())).toArray(),
+        !aggregates.isEmpty() || inputs.stream().anyMatch(ShuffleMembers::isFolded));
   }
 
   private void mergePartition(

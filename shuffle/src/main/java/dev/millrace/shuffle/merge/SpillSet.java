@@ -128,7 +128,7 @@ public final class SpillSet implements AutoCloseable {
     try (var output = ScratchOutput.createFile(scratch, path, memory)) {
       var writer = new RecordWriter(codec, output::write, SegmentIdentity.SPILL);
       producer.accept(writer);
-      runs.add(new FileRun(path, SegmentIdentity.SPILL, writer.finishSpill(output::finish)));
+      runs.add(new FileRun(path, SegmentIdentity.SPILL, writer.finishSegment(0, output::finish)));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.millrace.shuffle.segment;
 
 import dev.millrace.format.record.ByteArrays;
 import dev.millrace.format.record.ByteSink;
+import java.util.Arrays;
 
 /** Compresses, seals and appends the blocks of consecutive segments. */
 final class BlockWriter {
@@ -102,6 +103,7 @@ final class BlockWriter {
     int headerLength = encodePayload(block, length, LAST_BLOCK_FLAG);
     headerLength = ByteArrays.writeVarint(header, headerLength, recordCount);
     headerLength = ByteArrays.writeVarint(header, headerLength, maxKeyLength);
+    Arrays.fill(header, headerLength, HEADER_BYTES, (byte) 0);
     prependHeader(headerLength + getTrailingHeaderBytes(chain.identity));
     return new LastBlock();
   }

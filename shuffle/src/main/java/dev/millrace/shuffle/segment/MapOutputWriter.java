@@ -7,7 +7,7 @@ import dev.millrace.format.record.TaskFailure;
 import dev.millrace.shuffle.memory.TaskMemory;
 import dev.millrace.shuffle.scratch.ScratchOutput;
 
-/** Writes a {@link MapOutputFile} from records that are ordered by partition and key. */
+/** Writes a {@link ShuffleFile} of one map from records that are ordered by partition and key. */
 public final class MapOutputWriter implements RecordSink, AutoCloseable {
   /** Describes a finished file. Only {@code length} depends on the encoding. */
   public record Summary(long digest, ShuffleTotals totals, long length) {}
@@ -41,8 +41,8 @@ public final class MapOutputWriter implements RecordSink, AutoCloseable {
     this.mapIndex = mapIndex;
     this.partitionCount = partitionCount;
     offsets = new long[partitionCount + 1];
-    byte[] emptyIndex = MapOutputFile.encodeIndex(offsets);
-    output.write(emptyIndex, 0, emptyIndex.length);
+    byte[] emptyHeader = encodeHeader();
+    output.write(emptyHeader, 0, emptyHeader.length);
     recordSegmentOffset(0);
     lastBlocks = new BlockWriter.LastBlock[partitionCount];
     records = new RecordWriter(codec, output::write, new SegmentIdentity(mapIndex, 0));
@@ -92,8 +92,8 @@ public final class MapOutputWriter implements RecordSink, AutoCloseable {
     endSegment();
     recordSegmentOffset(partitionCount);
     writeLastBlocks();
-    byte[] index = MapOutputFile.encodeIndex(offsets);
-    output.overwriteBytes(0, index, index.length);
+    byte[] header = encodeHeader();
+    output.overwriteBytes(0, header, header.length);
     output.stopRetaining();
     return new Summary(hasher.getDigest(), hasher.getTotals(), file.finish());
   }
@@ -102,6 +102,10 @@ public final class MapOutputWriter implements RecordSink, AutoCloseable {
   @Override
   public void close() {
     output.close();
+  }
+
+  private byte[] encodeHeader() {
+    return ShuffleFile.encodeHeader(ShuffleMembers.ofMap(mapIndex, hasher.getDigest()), offsets);
   }
 
   /** Seals the last blocks and replaces their placeholders, adjacent ones with one write. */

@@ -10,13 +10,14 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
-/** Writes a {@link MapOutputFile} of merged segments, in partition order. It is never synced. */
+/** Writes a {@link ShuffleFile} of merged segments, in partition order. It is never synced. */
 public final class MergedOutputWriter implements Closeable {
   private static final int BUFFER_BYTES = 128 << 10;
 
   private final FileChannel channel;
   private final OutputStream output;
   private final SegmentCodec codec;
+  private final ShuffleMembers members;
   private final SegmentIdentity firstIdentity;
   private final long[] offsets;
   private final RecordWriter records;
@@ -25,12 +26,13 @@ public final class MergedOutputWriter implements Closeable {
 
   /** Creates {@code file} for the records of two or more maps. */
   public MergedOutputWriter(
-      Path file, SegmentEncoding encoding, int[] mapIndexes, int partitionCount)
+      Path file, SegmentEncoding encoding, ShuffleMembers members, int partitionCount)
       throws IOException {
     codec = new SegmentCodec(encoding);
-    firstIdentity = SegmentIdentity.ofMaps(mapIndexes, 0);
+    this.members = members;
+    firstIdentity = members.getIdentity(0);
     offsets = new long[partitionCount + 1];
-    length = MapOutputFile.getDataOffset(partitionCount);
+    length = ShuffleFile.getDataOffset(members.getCount(), partitionCount);
     offsets[0] = length;
     records = new RecordWriter(codec, this::writeBytes, firstIdentity);
     channel = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
@@ -52,11 +54,11 @@ public final class MergedOutputWriter implements Closeable {
     records.startSegment(firstIdentity.withPartition(segmentCount));
   }
 
-  /** Writes the index after the last segment has ended, and returns the length of the file. */
+  /** Writes the header after the last segment has ended, and returns the length of the file. */
   public long finish() throws IOException {
     output.flush();
     channel.position(0);
-    output.write(MapOutputFile.encodeIndex(offsets));
+    output.write(ShuffleFile.encodeHeader(members, offsets));
     output.flush();
     return length;
   }

@@ -95,16 +95,16 @@ public final class RecordWriter {
     }
   }
 
-  /** Ends the only segment of a spill. {@code finishOutput} then returns its length. */
-  public SegmentSummary finishSpill(LongSupplier finishOutput) {
-    byte[] lastBlock = endSegment(0).sealBlock(0);
+  /** Ends the only segment of a task's own file. {@code finishOutput} then returns its length. */
+  public SegmentSummary finishSegment(long digest, LongSupplier finishOutput) {
+    byte[] lastBlock = endSegment(0).sealBlock(digest);
     output.writeBytes(lastBlock, 0, lastBlock.length);
     int decodedLength =
         codec.getCompression() == SegmentCompression.NONE ? 0 : SegmentCodec.BLOCK_BYTES;
     long decodeBytes = SegmentSummary.computeDecodeBytes(maxKeyLength, decodedLength);
 
     return new SegmentSummary(
-        finishOutput.getAsLong(), recordCount, 0, ShuffleTotals.ZERO, decodeBytes);
+        finishOutput.getAsLong(), recordCount, digest, ShuffleTotals.ZERO, decodeBytes);
   }
 
   /** Compares a key with the segment's latest one. The result is positive if there is none. */

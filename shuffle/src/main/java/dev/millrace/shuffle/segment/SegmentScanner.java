@@ -4,12 +4,10 @@ import dev.millrace.shuffle.memory.TaskMemory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
-/** Reads all segments of a {@link MapOutputFile} in partition order. */
+/** Reads all segments of a {@link LocalShuffleFile} in partition order. */
 public final class SegmentScanner implements Closeable {
   /** Bounds the buffer, the index window and a reader's two blocks, whatever the file. */
   public static final int MAX_MEMORY_BYTES = 200 << 10;
@@ -19,7 +17,7 @@ public final class SegmentScanner implements Closeable {
   private static final int BUFFERED_SEGMENT_COUNT = 32;
   private static final int WINDOW_SEGMENT_COUNT = 512;
 
-  private final MapOutputFile file;
+  private final LocalShuffleFile file;
   private final SegmentIdentity firstIdentity;
   private final int partitionCount;
   private final byte[] buffer;
@@ -35,14 +33,18 @@ public final class SegmentScanner implements Closeable {
   private @Nullable RecordCursor bufferCursor;
 
   /** Opens the output of one map, or the merged output of several. */
-  public SegmentScanner(Path path, int[] mapIndexes, int partitionCount) throws IOException {
-    firstIdentity = SegmentIdentity.ofMaps(mapIndexes, 0);
-    file = MapOutputFile.open(path);
+  public SegmentScanner(Path path, int partitionCount) throws IOException {
+    file = LocalShuffleFile.open(path);
+    firstIdentity = file.getMembers().getIdentity(0);
     this.partitionCount = partitionCount;
     long meanSegmentBytes = file.getLength() / partitionCount;
     int capacity =
         Math.clamp(BUFFERED_SEGMENT_COUNT * meanSegmentBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
     buffer = new byte[capacity + TaskMemory.PADDING_BYTES];
+  }
+
+  public ShuffleMembers getMembers() {
+    return file.getMembers();
   }
 
   /** Returns the identity of the segment that was opened last. */
@@ -66,13 +68,13 @@ public final class SegmentScanner implements Closeable {
     long length = offsets[index + 1] - offset;
     int capacity = buffer.length - TaskMemory.PADDING_BYTES;
     if (length > capacity) {
-      InputStream input = Channels.newInputStream(file.getChannel().position(offset));
+      InputStream input = file.openRange(offset, length);
       return new RecordCursor(new BlockReader(codec, getIdentity(), input, length), maxFieldBytes);
     }
     if (offset + length > bufferEnd) {
       bufferOffset = offset;
       bufferEnd = Math.min(offset + capacity, file.getLength());
-      file.readFully(offset, ByteBuffer.wrap(buffer, 0, (int) (bufferEnd - offset)));
+      file.readFully(offset, buffer, (int) (bufferEnd - offset));
     }
     int start = (int) (offset - bufferOffset);
     if (bufferCursor == null) {

@@ -1,5 +1,6 @@
 package dev.millrace.shuffle.server;
 
+import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.protocol.PartitionGroups;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FetchRequest;
@@ -10,7 +11,7 @@ import dev.millrace.shuffle.catalog.SingleOutput;
 import dev.millrace.shuffle.catalog.StoredOutput;
 import dev.millrace.shuffle.disk.ChunkLoader;
 import dev.millrace.shuffle.segment.CorruptSegmentException;
-import dev.millrace.shuffle.segment.MapOutputFile;
+import dev.millrace.shuffle.segment.LocalShuffleFile;
 import dev.millrace.shuffle.segment.PartitionRange;
 import dev.millrace.shuffle.segment.SegmentIdentity;
 import dev.millrace.shuffle.transport.ShuffleKeys;
@@ -87,13 +88,13 @@ record FetchHandler(
       writeAbsentPart(part, ShuffleLimits.MISSING_OUTPUT_LENGTH, response);
       return;
     }
-    MapOutputFile file = null;
+    LocalShuffleFile file = null;
     long[] offsets;
     try {
       if (isOnHungDisk.test(output.getFile())) {
         throw new IOException("the disk with " + output.getFile() + " does not respond");
       }
-      file = MapOutputFile.open(output.getFile());
+      file = LocalShuffleFile.open(output.getFile());
       offsets = locateSegments(file, output, request);
     } catch (IOException e) {
       if (file != null) {
@@ -102,7 +103,7 @@ record FetchHandler(
       handleFailure(part, e, request, response);
       return;
     }
-    try (MapOutputFile _ = file) {
+    try (LocalShuffleFile _ = file) {
       response.writePositions(part.positions());
       for (int index = 1; index < offsets.length; index++) {
         response.writeLength(offsets[index] - offsets[index - 1]);
@@ -122,17 +123,19 @@ record FetchHandler(
   }
 
   /** Returns the boundaries of the requested segments. */
-  private long[] locateSegments(MapOutputFile file, StoredOutput output, FetchRequest request)
+  private long[] locateSegments(LocalShuffleFile file, StoredOutput output, FetchRequest request)
       throws IOException {
     if (request.getWholeFiles()) {
       return new long[] {0, file.getLength()};
     }
     PartitionRange range = getRange(request);
     if (request.getVerify()) {
-      for (int partition = range.first(); partition < range.getEnd(); partition++) {
-        file.verifySegment(
-            SegmentIdentity.ofMaps(output.getMapIndexes(), partition), keys.getEncoding());
+      if (!file.getMembers()
+          .getIdentity(0)
+          .equals(SegmentIdentity.ofMaps(output.getMapIndexes(), 0))) {
+        throw new CorruptSegmentException(output.getFile() + " holds the " + file.getMembers());
       }
+      file.verifySegments(range, keys.getEncoding(), MapFingerprint::computeTerm);
     }
     return file.readSegmentOffsets(range.first(), range.count());
   }
@@ -141,7 +144,7 @@ record FetchHandler(
    * Reads the part of a chunk that {@code request} and the running requests next to it need. They
    * then share one long read, and little is read for a request that may come too late for it.
    */
-  private void loadChunk(Path path, MapOutputFile file, long chunkOffset, FetchRequest request)
+  private void loadChunk(Path path, LocalShuffleFile file, long chunkOffset, FetchRequest request)
       throws IOException {
     long start = chunkOffset;
     long end = chunkOffset + CHUNK_BYTES;

@@ -4,14 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.TaskContext;
+import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.shuffle.memory.TaskMemory;
 import dev.millrace.shuffle.scratch.ScratchOutput;
 import dev.millrace.shuffle.scratch.ScratchSpace;
-import dev.millrace.shuffle.segment.MapOutputFile;
+import dev.millrace.shuffle.segment.LocalShuffleFile;
 import dev.millrace.shuffle.segment.MapOutputWriter;
+import dev.millrace.shuffle.segment.PartitionRange;
 import dev.millrace.shuffle.segment.SegmentCodec;
 import dev.millrace.shuffle.segment.SegmentEncoding;
-import dev.millrace.shuffle.segment.SegmentIdentity;
 import dev.millrace.storage.hdfs.HdfsTraining;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,10 +54,9 @@ public final class ExecutorTraining {
       }
       writer.finish();
     }
-    try (MapOutputFile output = MapOutputFile.open(file)) {
-      for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-        output.verifySegment(new SegmentIdentity(0, partition), encoding);
-      }
+    try (LocalShuffleFile output = LocalShuffleFile.open(file)) {
+      output.verifySegments(
+          new PartitionRange(0, PARTITION_COUNT), encoding, MapFingerprint::computeTerm);
     }
   }
 
