@@ -2,11 +2,22 @@ package dev.millrace.cli.sequential;
 
 import dev.millrace.format.vector.BatchColumn;
 import dev.millrace.format.vector.RowBatch;
+import org.jspecify.annotations.Nullable;
 
-/** The first {@code rowCount} rows of a batch. */
+/** The first {@code rowCount} selected rows of a batch. */
 record BatchPrefix(RowBatch batch, int rowCount) implements RowBatch {
   @Override
   public int getRowCount() {
+    return batch.getSelectedRows() == null ? rowCount : batch.getRowCount();
+  }
+
+  @Override
+  public int @Nullable [] getSelectedRows() {
+    return batch.getSelectedRows();
+  }
+
+  @Override
+  public int getSelectedCount() {
     return rowCount;
   }
 

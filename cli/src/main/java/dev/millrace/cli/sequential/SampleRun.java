@@ -97,7 +97,7 @@ final class SampleRun {
         if (batch == null) {
           return null;
         }
-        int rowCount = (int) Math.min(remainingRecordCount, batch.getRowCount());
+        int rowCount = (int) Math.min(remainingRecordCount, batch.getSelectedCount());
         remainingRecordCount -= rowCount;
         return new BatchPrefix(batch, rowCount);
       }

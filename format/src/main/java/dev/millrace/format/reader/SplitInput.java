@@ -148,6 +148,9 @@ public final class SplitInput implements InputSource, AutoCloseable {
 
   RangeSource<RowBatch> openRange(InputSplit.Range range, Projection projection)
       throws IOException {
+    if (range.tableFile() != null) {
+      throw new TaskFailure(TaskFailure.Kind.INVALID_JOB, "Iceberg input is not supported");
+    }
     InputFormat format = InputFormat.resolveFormat(storage, range.file(), settings);
     if (format == InputFormat.PARQUET) {
       return ParquetReader.open(storage, range, projection);

@@ -3,9 +3,9 @@ package dev.millrace.format.vector;
 import dev.millrace.api.Text;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.table.layout.PartitionValues;
+import dev.millrace.table.predicate.ColumnPath;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
  * The names of a file's columns, or of a group's, which match regardless of case and underscores.
  */
 public final class ColumnNames {
-  private static final String IGNORED_CHARACTERS = "-_ ()\r\n";
   private static final int MAX_LISTED_NAME_COUNT = 50;
 
   private final StoragePath file;
@@ -45,13 +44,7 @@ public final class ColumnNames {
 
   /** Returns the form in which names are compared. */
   public static String normalizeName(String name) {
-    var kept = new StringBuilder(name.length());
-    for (int index = 0; index < name.length(); index++) {
-      if (IGNORED_CHARACTERS.indexOf(name.charAt(index)) < 0) {
-        kept.append(name.charAt(index));
-      }
-    }
-    return kept.toString().toLowerCase(Locale.ROOT);
+    return ColumnPath.normalizeName(name);
   }
 
   /**

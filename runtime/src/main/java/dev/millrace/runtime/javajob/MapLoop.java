@@ -151,10 +151,10 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
   }
 
   private void mapBlock(RowBatch rows, RecordFactory factory) {
-    int row = 0;
-    while (row < rows.getRowCount()) {
+    int position = 0;
+    while (position < rows.getSelectedCount()) {
       guard.resumeInterrupt();
-      row = fillBatch(rows, factory, row);
+      position = fillBatch(rows, factory, position);
       guard.suspendInterrupt();
       guard.throwIfFailed();
       pendingRecords.flushTo(sink);
@@ -164,12 +164,14 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
     }
   }
 
-  /** Maps rows until the batch is full or {@code rows} ends; returns the next row's index. */
-  private int fillBatch(RowBatch rows, RecordFactory factory, int row) {
+  /** Maps rows until the batch is full or {@code rows} ends; returns the next position. */
+  private int fillBatch(RowBatch rows, RecordFactory factory, int position) {
+    int[] selectedRows = rows.getSelectedRows();
     BatchColumn records = rows.getRecordColumn();
-    for (int rowCount = rows.getRowCount();
-        row < rowCount && !batch.isFull() && !pendingRecords.hasFile();
-        row++) {
+    for (int selectedCount = rows.getSelectedCount();
+        position < selectedCount && !batch.isFull() && !pendingRecords.hasFile();
+        position++) {
+      int row = selectedRows == null ? position : selectedRows[position];
       int committedCount = batch.getRecordCount();
       inputRecordCount++;
       counters.startRecord();
@@ -180,7 +182,7 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
         discardOutput(committedCount);
       }
     }
-    return row;
+    return position;
   }
 
   private void skipOrFail(RowBatch rows, int row, Throwable thrown) {

@@ -55,7 +55,7 @@ final class FrameWriter {
       RowBatch batch = encoder.getUnfinishedBatch();
       if (batch == null) {
         batch = input.readBatch(projection);
-        context.addInputRecords(batch == null ? 0 : batch.getRowCount());
+        context.addInputRecords(batch == null ? 0 : batch.getSelectedCount());
       }
       if (batch != null) {
         addPaths(batch.getUri());

@@ -25,7 +25,7 @@ final class RowEncoder {
   private final boolean isUntyped;
   private final PickleWriter pickle = new PickleWriter();
   private @Nullable RowBatch unfinishedBatch;
-  private int nextRow;
+  private int nextPosition;
 
   /**
    * @param includesStoredText whether every row carries its text, to be saved if map rejects it
@@ -45,9 +45,11 @@ final class RowEncoder {
   /** Returns the pickle of the batch's next rows, which is valid until the next call. */
   ByteBlock encodeBatch(RowBatch batch) {
     pickle.startList(names);
-    int row = unfinishedBatch == null ? 0 : nextRow;
+    int position = unfinishedBatch == null ? 0 : nextPosition;
+    int[] selectedRows = batch.getSelectedRows();
     int maxLength = pickle.getLength() + MAX_PICKLE_BYTES;
-    for (; row < batch.getRowCount() && pickle.getLength() < maxLength; row++) {
+    for (; position < batch.getSelectedCount() && pickle.getLength() < maxLength; position++) {
+      int row = selectedRows == null ? position : selectedRows[position];
       pickle.writeLong(batch.getOffset(row));
       int rowStart = pickle.getLength();
       try {
@@ -63,8 +65,8 @@ final class RowEncoder {
         pickle.writeValue(String.valueOf(exception.getMessage()));
       }
     }
-    nextRow = row;
-    unfinishedBatch = row < batch.getRowCount() ? batch : null;
+    nextPosition = position;
+    unfinishedBatch = position < batch.getSelectedCount() ? batch : null;
     return pickle.finishList();
   }
 

@@ -1,0 +1,98 @@
+package dev.millrace.table.predicate;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A condition of SQL on the columns of a row, which selects the rows for which it is true.
+ *
+ * <p>The parser moves each NOT into the leaves. An unknown value then selects the same rows as
+ * false does, so every leaf but {@link IsNull} is false for a null, even if it is negated. As in
+ * DuckDB and Spark, NaN equals itself and exceeds every number, and both zeros are equal.
+ */
+public sealed interface RowPredicate {
+  /**
+   * Parses {@code text}.
+   *
+   * @throws IllegalArgumentException with a message for the user
+   */
+  static RowPredicate parse(String text) {
+    return new PredicateParser(text).parsePredicate();
+  }
+
+  /** Returns the leaves from left to right. */
+  default Stream<Leaf> streamLeaves() {
+    return switch (this) {
+      case And and -> and.operands().stream().flatMap(RowPredicate::streamLeaves);
+      case Or or -> or.operands().stream().flatMap(RowPredicate::streamLeaves);
+      case Leaf leaf -> Stream.of(leaf);
+    };
+  }
+
+  /** True if it has no operands. */
+  record And(List<RowPredicate> operands) implements RowPredicate {}
+
+  /** False if it has no operands. */
+  record Or(List<RowPredicate> operands) implements RowPredicate {}
+
+  /** A condition on one column. */
+  sealed interface Leaf extends RowPredicate {
+    ColumnPath column();
+  }
+
+  record Comparison(ColumnPath column, Operator operator, Literal literal) implements Leaf {}
+
+  /** The literals are of one class. There are none if NULL has made the condition unsatisfiable. */
+  record In(ColumnPath column, List<Literal> literals, boolean isNegated) implements Leaf {}
+
+  record IsNull(ColumnPath column, boolean isNegated) implements Leaf {}
+
+  record Like(ColumnPath column, LikePattern pattern, boolean isNegated) implements Leaf {}
+
+  /** Relates a column, on the left, to a literal. */
+  enum Operator {
+    EQUAL,
+    NOT_EQUAL,
+    LESS,
+    LESS_OR_EQUAL,
+    GREATER,
+    GREATER_OR_EQUAL;
+
+    /** Takes the result of comparing the column's value with the literal. */
+    public boolean accepts(int order) {
+      return switch (this) {
+        case EQUAL -> order == 0;
+        case NOT_EQUAL -> order != 0;
+        case LESS -> order < 0;
+        case LESS_OR_EQUAL -> order <= 0;
+        case GREATER -> order > 0;
+        case GREATER_OR_EQUAL -> order >= 0;
+      };
+    }
+
+    public boolean isOrdering() {
+      return this != EQUAL && this != NOT_EQUAL;
+    }
+
+    Operator negate() {
+      return switch (this) {
+        case EQUAL -> NOT_EQUAL;
+        case NOT_EQUAL -> EQUAL;
+        case LESS -> GREATER_OR_EQUAL;
+        case LESS_OR_EQUAL -> GREATER;
+        case GREATER -> LESS_OR_EQUAL;
+        case GREATER_OR_EQUAL -> LESS;
+      };
+    }
+
+    Operator swapOperands() {
+      return switch (this) {
+        case EQUAL, NOT_EQUAL -> this;
+        case LESS -> GREATER;
+        case LESS_OR_EQUAL -> GREATER_OR_EQUAL;
+        case GREATER -> LESS;
+        case GREATER_OR_EQUAL -> LESS_OR_EQUAL;
+      };
+    }
+  }
+}
