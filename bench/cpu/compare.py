@@ -1,0 +1,128 @@
+"""Measures the CPU and wall time of first jobs beside DuckDB and Spark with Comet, on this process's cores.
+
+The engines alternate. Each Millrace run has a new cluster that has run one unrelated job. The
+peers have run the query before. All outputs and shuffle files are in --scratch, by default on
+tmpfs, because the peers do not fsync. Every output is compared with DuckDB's.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import statistics
+import subprocess
+import sys
+import tempfile
+from collections.abc import Callable
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+import duckdb
+
+from engines import BENCH_DIRECTORY, Comet, DuckDb, Measurement, Millrace
+from workloads import WORKLOADS, Workload
+
+
+def compute_digest(output: Path, workload: Workload) -> object:
+    """Returns the row count and the sum of the rows' hashes, which do not depend on order or spelling."""
+    files = [str(path) for path in output.rglob("part-*") if path.stat().st_size]
+    columns = {f"c{index}": column_type for index, column_type in enumerate(workload.column_types)}
+    rows = f"read_csv({files}, delim = '\t', header = false, auto_detect = false, nullstr = ['', '\\N'], columns = {columns})"
+    return duckdb.sql(f"SELECT count(*), sum(hash(concat_ws('|', {', '.join(columns)}))) FROM {rows}").fetchone()
+
+
+def control_profiler(engine: Millrace, library: str, command: str) -> None:
+    """Sends a command to async-profiler in each executor, with the jcmd of the executor's JDK."""
+    for process_id in engine.list_executors():
+        jcmd = Path(os.readlink(f"/proc/{process_id}/exe")).with_name("jcmd")
+        arguments = [str(jcmd), "-J-XX:TieredStopAtLevel=1", str(process_id), "JVMTI.agent_load", library, f'"{command}"']
+        subprocess.run(arguments, stdout=subprocess.DEVNULL, check=True)
+
+
+def format_series(values: list[float]) -> str:
+    return f"{statistics.median(values):.2f} ({min(values):.2f}-{max(values):.2f})"
+
+
+def print_results(name: str, results: dict[str, list[Measurement]]) -> None:
+    peer = results["duckdb"]
+    for label, runs in results.items():
+        wall_seconds, cpu_seconds = [run.wall_seconds for run in runs], [run.cpu_seconds for run in runs]
+        cpu_ratio = statistics.median(cpu_seconds) / statistics.median(run.cpu_seconds for run in peer)
+        wall_ratio = statistics.median(wall_seconds) / statistics.median(run.wall_seconds for run in peer)
+        line = f"{name} {label}: CPU s {format_series(cpu_seconds)}, wall s {format_series(wall_seconds)}"
+        line += f", to DuckDB {cpu_ratio:.2f} and {wall_ratio:.2f}"
+        if client_cpu_seconds := max(run.client_cpu_seconds for run in runs):
+            line += f", client CPU s {client_cpu_seconds:.1f}"
+        if peak_memory_bytes := max(run.peak_memory_bytes for run in runs):
+            line += f", peak GiB {peak_memory_bytes / 2**30:.1f}"
+        print(line, flush=True)
+
+
+def compare_engines(name: str, options: argparse.Namespace, scratch: Path, peers: dict[str, DuckDb | Comet]) -> None:
+    workload, output = WORKLOADS[name], scratch / "output"
+    results: dict[str, list[Measurement]] = {}
+    digests: list[object] = []
+
+    def measure_run(label: str, run_job: Callable[[Workload, Path], Measurement]) -> None:
+        results.setdefault(label, []).append(run_job(workload, output))
+        digests.append(compute_digest(output, workload))
+        if digests[-1] != digests[0]:
+            sys.exit(f"{name}: the output of {label} has the digest {digests[-1]}, but DuckDB's has {digests[0]}")
+        shutil.rmtree(output)
+
+    def measure_millrace(label: str, engine: Millrace) -> None:
+        if options.profile:
+            control_profiler(engine, options.profiler, "start,event=ctimer,interval=2ms")
+        measure_run(label, engine.run_job)
+        if options.profile:
+            prefix = f"{options.profile}/{name}-{label.replace(' ', '-')}"
+            control_profiler(engine, options.profiler, f"stop,collapsed,file={prefix}-%p.txt")
+            Path(f"{prefix}.json").write_text(json.dumps(engine.last_status, indent=1))
+
+    for label, peer in peers.items():
+        measure_run(label, peer.run_job)
+    results.clear()
+    for _ in range(options.runs):
+        for label, peer in peers.items():
+            measure_run(label, peer.run_job)
+        for index, command in enumerate(options.millrace or [str(BENCH_DIRECTORY.parent / "bin/millrace")]):
+            with closing(Millrace(options.data, scratch, command, options.cluster_options, options.run_options)) as engine:
+                engine.run_unrelated_job(workload, output)
+                shutil.rmtree(output)
+                measure_millrace(f"millrace{index} first", engine)
+                for _ in range(options.repeats):
+                    measure_millrace(f"millrace{index} repeated", engine)
+    print_results(name, results)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("data", type=lambda path: Path(path).resolve(), help="a directory that generate.py wrote")
+    parser.add_argument("workloads", nargs="+", choices=WORKLOADS)
+    parser.add_argument("--millrace", action="append", help="a bin/millrace; repeat it to alternate builds")
+    parser.add_argument("--comet", action="store_true", help="also run Spark with Comet; see peers/comet/serve")
+    parser.add_argument("--comet-option", action="append", default=[], metavar="-DNAME=VALUE")
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--repeats", type=int, default=0, help="runs of the same job after each first job")
+    parser.add_argument("--cluster-options", default="", help="for millrace cluster start")
+    parser.add_argument("--run-options", default="", help="for millrace run")
+    parser.add_argument("--scratch", default="/dev/shm")
+    parser.add_argument("--profile", type=os.path.abspath, help="a directory for each job's collapsed stacks and status")
+    parser.add_argument("--profiler", default=os.environ.get("ASYNC_PROFILER"), help="libasyncProfiler.so")
+    options = parser.parse_args()
+    if options.profile:
+        if not options.profiler:
+            parser.error("--profile needs --profiler")
+        os.makedirs(options.profile, exist_ok=True)
+
+    with ExitStack() as stack:
+        scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="millrace-cpu-", dir=options.scratch)))
+        peers: dict[str, DuckDb | Comet] = {"duckdb": stack.enter_context(closing(DuckDb(options.data, scratch)))}
+        if options.comet:
+            peers["comet"] = stack.enter_context(closing(Comet(options.data, scratch, options.comet_option)))
+        for name in options.workloads:
+            compare_engines(name, options, scratch, peers)
+
+
+if __name__ == "__main__":
+    main()

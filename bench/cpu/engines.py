@@ -1,0 +1,190 @@
+"""The engines of compare.py. Each runs a workload into a directory of TSV files, and measures it."""
+
+import json
+import os
+import resource
+import shlex
+import subprocess
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import duckdb
+
+from workloads import WORKLOADS, Workload
+
+BENCH_DIRECTORY = Path(__file__).resolve().parent.parent
+CORE_COUNT = len(os.sched_getaffinity(0))
+
+
+@dataclass(frozen=True)
+class Measurement:
+    wall_seconds: float
+    cpu_seconds: float
+    client_cpu_seconds: float = 0
+    peak_memory_bytes: int = 0
+
+
+def list_descendants(process_ids: Sequence[int]) -> list[int]:
+    """Returns process_ids and all processes below them."""
+    children: dict[int, list[int]] = {}
+    for path in Path("/proc").glob("[0-9]*"):
+        if fields := read_stat_fields(int(path.name)):
+            children.setdefault(int(fields[1]), []).append(int(path.name))
+    result = list(process_ids)
+    for process_id in result:
+        result += children.get(process_id, [])
+    return result
+
+
+def read_stat_fields(process_id: int) -> list[str]:
+    """Returns the fields of /proc/PID/stat after the command, or none if the process has ended."""
+    try:
+        return Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+    except (FileNotFoundError, ProcessLookupError):
+        return []
+
+
+def read_cpu_seconds(process_ids: Sequence[int]) -> float:
+    """Returns the CPU time of these processes and their descendants, including ended ones."""
+    ticks = sum(int(field) for pid in list_descendants(process_ids) for field in read_stat_fields(pid)[11:15])
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
+def read_peak_memory_bytes(process_ids: Sequence[int]) -> int:
+    """Returns the sum of the peak resident sizes of these processes and their live descendants."""
+    total_kib = 0
+    for process_id in list_descendants(process_ids):
+        try:
+            lines = Path(f"/proc/{process_id}/status").read_text().splitlines()
+        except (FileNotFoundError, ProcessLookupError):
+            continue
+        total_kib += sum(int(line.split()[1]) for line in lines if line.startswith("VmHWM"))
+    return total_kib * 1024
+
+
+class DuckDb:
+    """DuckDB in this process. It does not sort its output."""
+
+    def __init__(self, data: Path, scratch: Path) -> None:
+        self.data = data
+        self.database = duckdb.connect(config={"threads": CORE_COUNT, "temp_directory": str(scratch / "duckdb")})
+        self.database.execute("SET TimeZone = 'UTC'")
+
+    def run_job(self, workload: Workload, output: Path) -> Measurement:
+        events = f"read_parquet('{self.data / workload.input_name}/*/*')"
+        if workload.input_name == "json":
+            columns = "{campaign_id: 'VARCHAR', event_time: 'TIMESTAMP', price: 'DECIMAL(18, 6)'}"
+            events = f"read_json('{self.data}/json/*/*', format = 'newline_delimited', columns = {columns})"
+        query = workload.query.format(
+            events=events,
+            clicks=f"read_parquet('{self.data}/clicks/*/*')",
+            hour_key="epoch_us(event_time) // 3600000000",
+            hour_start="make_timestamp(hour_key * 3600000000)",
+            event_date="make_timestamp(epoch_us(event_time))::DATE",
+            join_hint="",
+        )
+        output.mkdir()
+        start_cpu, start = time.process_time(), time.monotonic()
+        self.database.execute(f"COPY ({query}) TO '{output}/part-0' (FORMAT csv, DELIMITER '\t', HEADER false)")
+        return Measurement(time.monotonic() - start, time.process_time() - start_cpu)
+
+    def close(self) -> None:
+        self.database.close()
+
+
+class Comet:
+    """Spark with Comet, in local mode. It sorts each output file, as Millrace does."""
+
+    def __init__(self, data: Path, scratch: Path, options: Sequence[str]) -> None:
+        self.data = data
+        command = [str(BENCH_DIRECTORY / "peers/comet/serve"), str(scratch / "comet"), *options]
+        self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self.wait_for_line("ready")
+        if (data / "json").exists():
+            columns = "campaign_id STRING, event_time TIMESTAMP, price DECIMAL(18, 6)"
+            self.execute("", f"CREATE TEMPORARY VIEW json_events ({columns}) USING json OPTIONS (path '{data}/json')")
+
+    def wait_for_line(self, expected: str) -> None:
+        assert self.process.stdout
+        if not any(line.strip() == expected for line in self.process.stdout):
+            raise RuntimeError(f"Spark exited with {self.process.wait()} before it printed {expected}")
+
+    def execute(self, output: str, statement: str) -> None:
+        print(output, " ".join(statement.split()), sep="\t", file=self.process.stdin, flush=True)
+        self.wait_for_line("done")
+
+    def run_job(self, workload: Workload, output: Path) -> Measurement:
+        query = workload.query.format(
+            events="json_events" if workload.input_name == "json" else f"parquet.`{self.data / workload.input_name}`",
+            clicks=f"parquet.`{self.data}/clicks`",
+            hour_key="unix_micros(event_time) - unix_micros(event_time) % 3600000000",
+            hour_start="timestamp_micros(hour_key) hour_start",
+            event_date="CAST(event_time AS DATE) event_date",
+            join_hint="/*+ SHUFFLE_HASH(c) */",
+        )
+        start_cpu, start = read_cpu_seconds([self.process.pid]), time.monotonic()
+        self.execute(str(output), f"{query} SORT BY 1, 2")
+        wall_seconds, process_ids = time.monotonic() - start, [self.process.pid]
+        return Measurement(wall_seconds, read_cpu_seconds(process_ids) - start_cpu, 0, read_peak_memory_bytes(process_ids))
+
+    def close(self) -> None:
+        self.process.communicate()
+
+
+class Millrace:
+    """A local cluster with default settings, and one worker that has a slot for each core."""
+
+    def __init__(self, data: Path, scratch: Path, command: str, cluster_options: str, run_options: str) -> None:
+        self.data, self.command, self.run_options = data, command, shlex.split(run_options)
+        self.directory = scratch / "cluster"
+        self.last_status: dict[str, object] = {}
+        options = ["--dir", str(self.directory), "--workers", "1", "--slots", str(CORE_COUNT), "--json"]
+        cluster = json.loads(self.call("cluster", "start", *options, *shlex.split(cluster_options)))
+        self.process_ids = [node["pid"] for node in cluster["coordinators"] + cluster["workers"]]
+
+    def call(self, *arguments: str) -> str:
+        result = subprocess.run([self.command, *arguments], capture_output=True, text=True, check=False)
+        if result.returncode:
+            raise RuntimeError(f"millrace {' '.join(arguments)} exited with {result.returncode}: {result.stderr}")
+        return result.stdout
+
+    def submit_job(self, workload: Workload, output: Path, *options: str) -> str:
+        return self.call(
+            "run",
+            str(BENCH_DIRECTORY / "cpu/jobs" / workload.job_file),
+            *("--cluster", str(self.directory), "--json"),
+            *("--input", str(self.data / workload.input_name), "--output", str(output)),
+            *(option.format(data=self.data) for option in workload.run_options),
+            *options,
+        )
+
+    def run_job(self, workload: Workload, output: Path) -> Measurement:
+        start_cpu, before = read_cpu_seconds(self.process_ids), resource.getrusage(resource.RUSAGE_CHILDREN)
+        status = json.loads(self.submit_job(workload, output, *self.run_options))
+        after = resource.getrusage(resource.RUSAGE_CHILDREN)
+        self.last_status = status
+        return Measurement(
+            status["elapsedMillis"] / 1000,
+            read_cpu_seconds(self.process_ids) - start_cpu,
+            after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime,
+            read_peak_memory_bytes(self.process_ids),
+        )
+
+    def run_unrelated_job(self, workload: Workload, output: Path) -> None:
+        """Runs a small job of other classes, and waits until the cluster's compilers are idle."""
+        other = WORKLOADS["small" if workload.job_file == "FewKeys.java" else "few"]
+        self.submit_job(Workload(other.job_file, "small", other.query, other.column_types), output)
+        for _ in range(50):
+            start_cpu = read_cpu_seconds(self.process_ids)
+            time.sleep(0.2)
+            if read_cpu_seconds(self.process_ids) - start_cpu < 0.06:
+                break
+
+    def list_executors(self) -> list[int]:
+        descendants = list_descendants(self.process_ids)[len(self.process_ids) :]
+        return [pid for pid in descendants if Path(f"/proc/{pid}/comm").read_text().strip() == "java"]
+
+    def close(self) -> None:
+        self.call("cluster", "stop", "--dir", str(self.directory), "--delete")
