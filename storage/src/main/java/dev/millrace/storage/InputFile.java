@@ -2,9 +2,23 @@ package dev.millrace.storage;
 
 import java.time.Instant;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** An input file's path, with the names of symbolic links, and its identity at submission. */
-public record InputFile(StoragePath path, String fileId, long length, long modificationTimeNanos) {
+/**
+ * An input file's path, with the names of symbolic links, and its identity at submission.
+ *
+ * @param tableFile null unless the file is a data file of an Iceberg table
+ */
+public record InputFile(
+    StoragePath path,
+    String fileId,
+    long length,
+    long modificationTimeNanos,
+    @Nullable TableFile tableFile) {
+  public InputFile(StoragePath path, String fileId, long length, long modificationTimeNanos) {
+    this(path, fileId, length, modificationTimeNanos, null);
+  }
+
   public static InputFile fromStatus(FileStatus status) {
     return new InputFile(
         status.path(), status.fileId(), status.length(), status.modificationTimeNanos());

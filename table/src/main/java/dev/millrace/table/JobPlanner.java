@@ -73,6 +73,7 @@ public final class JobPlanner {
 
     JobPlan.Builder plan =
         JobPlan.newBuilder()
+            .putAllFilterCounts(manifest.getFilterCounts())
             .setReducerCount(
                 KeyCheckPartition.countPartitions(
                     request.hasReducerCount()

@@ -11,6 +11,7 @@ import dev.millrace.storage.StorageException;
 import dev.millrace.table.manifest.InputManifest;
 import dev.millrace.table.manifest.ListingScope;
 import dev.millrace.table.pipeline.PipelineGraph;
+import dev.millrace.table.predicate.InputPredicates;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,11 @@ public record PinnedInput(InputManifest union, Map<String, InputManifest> manife
             name,
             uris.equals(request.getInputUrisList())
                 ? union
-                : scan.pinInputs(uris, request.getAllowEmptyInput(), scope));
+                : scan.pinInputs(
+                    uris,
+                    request.getAllowEmptyInput(),
+                    InputPredicates.getPredicate(settings, name),
+                    scope));
       }
     }
     return new PinnedInput(union, manifestsByName);

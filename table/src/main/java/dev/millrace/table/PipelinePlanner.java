@@ -86,7 +86,11 @@ public final class PipelinePlanner {
   private JobPlan planStage(JobPlan previous, PipelinePlan.Builder pipeline) {
     int index = pipeline.getFinishedStagesCount();
     JobPlan.Builder plan =
-        previous.toBuilder().clearSplits().clearStorageHosts().clearReducerCount();
+        previous.toBuilder()
+            .clearSplits()
+            .clearStorageHosts()
+            .clearReducerCount()
+            .clearFilterCounts();
     pipeline.clearStageSettings();
     if (index == graph.stages().size()) {
       return plan.setPipeline(pipeline).build();
@@ -98,6 +102,11 @@ public final class PipelinePlanner {
     for (Source source : stage.sources()) {
       JobPlan tasks = pipeline.getSourcesOrThrow(source.toString());
       tasks.getSplitsList().forEach(split -> plan.addSplits(mapHosts(split, tasks, hostIndexes)));
+      tasks
+          .getFilterCountsMap()
+          .forEach(
+              (key, count) ->
+                  plan.putFilterCounts(key, count + plan.getFilterCountsOrDefault(key, 0)));
       derivedReducerCount = Math.max(derivedReducerCount, tasks.getReducerCount());
     }
     StageLayout.putLeftSplitCount(

@@ -9,6 +9,8 @@ import dev.millrace.storage.StorageUnavailableException;
 import dev.millrace.table.manifest.InputManifest;
 import dev.millrace.table.manifest.ListingScope;
 import dev.millrace.table.pipeline.StageLayout;
+import dev.millrace.table.predicate.InputPredicates;
+import dev.millrace.table.predicate.RowPredicate;
 import java.util.List;
 
 /**
@@ -25,10 +27,26 @@ public interface TableScan {
    * Returns the files that {@code uris} had at one instant, each with its version.
    *
    * @param allowEmpty whether an input that exists may have no files
+   * @param predicate a file for whose rows it cannot be true may be left out, even every file
    * @throws IllegalArgumentException if a URI is malformed
    */
-  InputManifest pinInputs(List<String> uris, boolean allowEmpty, ListingScope scope)
+  InputManifest pinInputs(
+      List<String> uris, boolean allowEmpty, RowPredicate predicate, ListingScope scope)
       throws StorageException;
+
+  default InputManifest pinInputs(List<String> uris, boolean allowEmpty, ListingScope scope)
+      throws StorageException {
+    return pinInputs(uris, allowEmpty, RowPredicate.TRUE, scope);
+  }
+
+  /** Pins all inputs of {@code request} together. */
+  default InputManifest pinUnion(JobRequest request, ListingScope scope) throws StorageException {
+    return pinInputs(
+        request.getInputUrisList(),
+        request.getAllowEmptyInput(),
+        InputPredicates.getUnionPredicate(request.getProgram().getSettingsMap()),
+        scope);
+  }
 
   /** Returns the files of a finished stage in partition order, and fails if one has changed. */
   InputManifest pinStageResult(StageLayout.Result result) throws StorageException;

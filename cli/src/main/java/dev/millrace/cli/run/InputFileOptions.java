@@ -13,6 +13,12 @@ import picocli.CommandLine.Option;
 /** The options that say how input files are read. {@code NAME=} selects a pipeline's input. */
 final class InputFileOptions {
   @Option(
+      names = "--where",
+      paramLabel = "[NAME=]PREDICATE",
+      description = "Read only the rows of typed input for which this condition of SQL is true.")
+  private List<String> predicates = new ArrayList<>();
+
+  @Option(
       names = "--input-format",
       paramLabel = "[NAME=]FORMAT",
       description =
@@ -62,6 +68,7 @@ final class InputFileOptions {
     Map<InputOption, List<String>> arguments =
         new EnumMap<>(
             Map.of(
+                InputOption.WHERE, predicates,
                 InputOption.FORMAT, formats,
                 InputOption.ENCODING, encodings,
                 InputOption.DELIMITER, delimiters,

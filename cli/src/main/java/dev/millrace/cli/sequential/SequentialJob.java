@@ -30,6 +30,8 @@ import dev.millrace.table.manifest.InputSplit;
 import dev.millrace.table.manifest.ListingScope;
 import dev.millrace.table.manifest.SplitPlanner;
 import dev.millrace.table.pipeline.PipelineGraph;
+import dev.millrace.table.predicate.InputPredicates;
+import dev.millrace.table.predicate.RowPredicate;
 import dev.millrace.table.routing.TableScans;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -86,7 +88,7 @@ final class SequentialJob implements SequentialPipeline.Environment, AutoCloseab
     }
     settings = new JobSettings(values);
     try {
-      manifest = pinInputs(definition.inputUris());
+      manifest = pinInputs(definition.inputUris(), InputPredicates.getUnionPredicate(values));
       splits = planSplits(manifest.files());
     } catch (StorageException | IllegalArgumentException e) {
       ExitCode exitCode =
@@ -205,7 +207,9 @@ final class SequentialJob implements SequentialPipeline.Environment, AutoCloseab
 
   @Override
   public List<InputFile> pinInput(String name) throws StorageException {
-    return pinInputs(PipelineGraph.selectInputUris(settings.values(), name, definition.inputUris()))
+    return pinInputs(
+            PipelineGraph.selectInputUris(settings.values(), name, definition.inputUris()),
+            InputPredicates.getPredicate(settings.values(), name))
         .files();
   }
 
@@ -231,8 +235,9 @@ final class SequentialJob implements SequentialPipeline.Environment, AutoCloseab
     return PipelineGraph.fromSettings(settings.values()).isPresent();
   }
 
-  private InputManifest pinInputs(List<String> uris) throws StorageException {
-    return scan.pinInputs(uris, definition.allowEmptyInput(), new ListingScope());
+  private InputManifest pinInputs(List<String> uris, RowPredicate predicate)
+      throws StorageException {
+    return scan.pinInputs(uris, definition.allowEmptyInput(), predicate, new ListingScope());
   }
 
   private List<InputSplit> planSplits(List<InputFile> files) {

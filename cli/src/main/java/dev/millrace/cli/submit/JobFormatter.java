@@ -21,8 +21,12 @@ import dev.millrace.coordinator.core.view.TaskCounts;
 import dev.millrace.coordinator.core.view.TimeBreakdown;
 import dev.millrace.coordinator.core.view.UnfinishedPartition;
 import dev.millrace.protocol.AttemptNames;
+import java.util.List;
+import java.util.Locale;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Formats a job's status as text. */
@@ -120,6 +124,22 @@ public final class JobFormatter {
     return formatCount(tasks.finished()) + "/" + formatCount(tasks.total());
   }
 
+  /** Returns a phrase such as "23 pruned files" for each of a job's {@code filterCounts}. */
+  public static List<String> formatFilterCounts(Map<String, Long> counts) {
+    return new TreeMap<>(counts)
+        .entrySet().stream()
+            .map(
+                count ->
+                    formatCount(
+                        count.getValue(),
+                        count
+                            .getKey()
+                            .replaceAll("([A-Z])", " $1")
+                            .replaceFirst("s$", "")
+                            .toLowerCase(Locale.ROOT)))
+            .toList();
+  }
+
   private static String formatStage(StageView stage) {
     return switch (stage.state()) {
       case PENDING -> "not started";
@@ -167,6 +187,7 @@ public final class JobFormatter {
     totals
         .skippedLines()
         .forEach((reason, count) -> table.addRow("Skipped", formatCount(count, reason)));
+    formatFilterCounts(totals.filterCounts()).forEach(text -> table.addRow("Excluded", text));
     table.addRow("Tasks", formatAttempts(status.summary(), status.attempts()));
     if (!status.attempts().inputBytesByHost().isEmpty()) {
       table.addRow("Block reads", formatReads(status.attempts()));

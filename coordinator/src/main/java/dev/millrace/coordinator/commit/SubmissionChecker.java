@@ -37,8 +37,7 @@ record SubmissionChecker(TableScan scan, OutputCommitter committer, ArtifactStor
                   + request.getUser());
         }
       }
-      InputManifest manifest =
-          scan.pinInputs(request.getInputUrisList(), request.getAllowEmptyInput(), scope);
+      InputManifest manifest = scan.pinUnion(request, scope);
       committer.checkReplaceable(output.get(), manifest.files());
       JobPlan plan =
           JobPlanner.planJob(scan, request, manifest, scope).toBuilder()

@@ -374,6 +374,12 @@ components:
           description: The number of input lines that are no records, by reason.
           type: object
           additionalProperties: {type: integer, format: int64}
+        filterCounts:
+          description: >-
+            What a predicate and a table's deletes left out: prunedFiles, prunedFileBytes,
+            prunedRowGroups, prunedRows, filteredRows and deletedRows. A count of 0 is absent.
+          type: object
+          additionalProperties: {type: integer, format: int64}
     DrainChange:
       type: object
       required: [draining]

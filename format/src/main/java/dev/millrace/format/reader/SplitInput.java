@@ -148,8 +148,9 @@ public final class SplitInput implements InputSource, AutoCloseable {
 
   RangeSource<RowBatch> openRange(InputSplit.Range range, Projection projection)
       throws IOException {
-    if (range.tableFile() != null) {
-      throw new TaskFailure(TaskFailure.Kind.INVALID_JOB, "Iceberg input is not supported");
+    if (range.file().tableFile() != null || InputOption.WHERE.findValue(settings).isPresent()) {
+      throw new TaskFailure(
+          TaskFailure.Kind.INVALID_JOB, "Iceberg input and --where are not supported");
     }
     InputFormat format = InputFormat.resolveFormat(storage, range.file(), settings);
     if (format == InputFormat.PARQUET) {

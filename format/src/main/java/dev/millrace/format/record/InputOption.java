@@ -1,6 +1,7 @@
 package dev.millrace.format.record;
 
 import dev.millrace.table.pipeline.PipelineGraph;
+import dev.millrace.table.predicate.InputPredicates;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
@@ -18,7 +19,8 @@ public enum InputOption {
   QUOTING("--quoting", "quoting"),
   HEADER_LINE("--header-line", "header-line"),
   REPEATED_HEADER("--repeated-header", "repeated-header"),
-  DECIMAL_SEPARATOR("--decimal-separator", "decimal-separator");
+  DECIMAL_SEPARATOR("--decimal-separator", "decimal-separator"),
+  WHERE("--where", "where");
 
   /** The name by which an option refers to a pipeline's {@code --input}. */
   private static final String DEFAULT_INPUT_NAME = "input";
@@ -81,13 +83,14 @@ public enum InputOption {
             .map(InputOption::getDisplayName)
             .toList();
     Matcher named = NAMED_VALUE.matcher(argument);
-    if (named.matches()) {
+    // A predicate may start with COLUMN=.
+    if (named.matches() && (this != WHERE || inputNames.contains(named.group(1)))) {
       if (Collections.frequency(inputNames, named.group(1)) != 1) {
         throw new IllegalArgumentException(
             "%s %s must name one input of a pipeline; the inputs are %s"
                 .formatted(flag, argument, inputNames));
       }
-      return settings.withValue(PREFIX + named.group(1) + "." + key, parseValue(named.group(2)));
+      return putValue(settings, PREFIX + named.group(1) + "." + key, parseValue(named.group(2)));
     }
     String value = parseValue(argument);
     // Most charsets decode any bytes, so the wrong one changes text without an error.
@@ -96,7 +99,14 @@ public enum InputOption {
           "the pipeline has the inputs %s; pass --encoding NAME=%s for each that is not UTF-8"
               .formatted(inputNames, argument));
     }
-    return settings.withValue(PREFIX + key, value);
+    return putValue(settings, PREFIX + key, value);
+  }
+
+  /** Replaces an earlier value, except that both of two predicates apply. */
+  private JobSettings putValue(JobSettings settings, String setting, String value) {
+    Optional<String> earlier = settings.getValue(setting).filter(_ -> this == WHERE);
+    return settings.withValue(
+        setting, earlier.map(other -> "(" + other + ") AND (" + value + ")").orElse(value));
   }
 
   private static String getDisplayName(String inputName) {
@@ -115,6 +125,10 @@ public enum InputOption {
               value.equals("tab") || value.equals("\\t") ? "\t" : value,
               "[\\x01-\\x7f&&[^\"\\r\\n]]",
               "tab, or one ASCII character other than a quote or a line terminator");
+      case WHERE -> {
+        InputPredicates.parseOption(value);
+        yield value;
+      }
       case ENCODING -> {
         Charset charset = Charset.forName(value, null);
         if (charset == null) {

@@ -28,6 +28,7 @@ public final class InputTally {
   }
 
   private final Map<SkipReason, Long> skippedLineCounts = new EnumMap<>(SkipReason.class);
+  private final Map<String, Long> filterCounts = new TreeMap<>();
   private final Map<String, Boolean> columnPresence = new TreeMap<>();
   private final Map<String, Boolean> headerEvidence = new TreeMap<>();
   private final SpellingMasks spellings = new SpellingMasks();
@@ -43,6 +44,17 @@ public final class InputTally {
 
   public void addSkippedLine(SkipReason reason) {
     skippedLineCounts.merge(reason, 1L, Long::sum);
+  }
+
+  public void addFilterCount(FilterCount kind, long count) {
+    if (count > 0) {
+      filterCounts.merge(kind.key, count, Long::sum);
+    }
+  }
+
+  /** Returns the counts that are not 0, by their names in reports. */
+  public Map<String, Long> getFilterCounts() {
+    return new TreeMap<>(filterCounts);
   }
 
   /** Records whether some records have the column {@code name}, which the input must have. */
@@ -93,6 +105,7 @@ public final class InputTally {
     spellings.addColumns(other.spellings);
     other.skippedLineCounts.forEach(
         (reason, count) -> skippedLineCounts.merge(reason, count, Long::sum));
+    other.filterCounts.forEach((key, count) -> filterCounts.merge(key, count, Long::sum));
     other.columnPresence.forEach(this::addColumn);
     other.headerEvidence.forEach(
         (failure, isConfirmed) -> headerEvidence.merge(failure, isConfirmed, Boolean::logicalOr));

@@ -15,6 +15,7 @@ import dev.millrace.table.listing.InputLister;
 import dev.millrace.table.manifest.InputManifest;
 import dev.millrace.table.manifest.ListingScope;
 import dev.millrace.table.pipeline.StageLayout;
+import dev.millrace.table.predicate.RowPredicate;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,10 +37,11 @@ public record DirectoryScan(FileSystem storage) implements TableScan {
   }
 
   @Override
-  public InputManifest pinInputs(List<String> uris, boolean allowEmpty, ListingScope scope)
+  public InputManifest pinInputs(
+      List<String> uris, boolean allowEmpty, RowPredicate predicate, ListingScope scope)
       throws StorageException {
     return InputLister.pinInputs(
-        storage, uris.stream().map(StoragePath::parse).toList(), allowEmpty, scope);
+        storage, uris.stream().map(StoragePath::parse).toList(), allowEmpty, predicate, scope);
   }
 
   @Override
@@ -143,10 +145,6 @@ public record DirectoryScan(FileSystem storage) implements TableScan {
           "A named input may have other files than it had at the submission");
     }
     return new PinnedInput(manifest, inputs);
-  }
-
-  private InputManifest pinUnion(JobRequest request, ListingScope scope) throws StorageException {
-    return pinInputs(request.getInputUrisList(), request.getAllowEmptyInput(), scope);
   }
 
   private InputManifest listPinnedUnion(JobRequest request, JobPlan plan, ListingScope scope)

@@ -15,6 +15,8 @@ import dev.millrace.table.layout.IncompleteNames;
 import dev.millrace.table.layout.TableFormats;
 import dev.millrace.table.manifest.InputManifest;
 import dev.millrace.table.manifest.ListingScope;
+import dev.millrace.table.predicate.PathPruner;
+import dev.millrace.table.predicate.RowPredicate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -54,12 +56,28 @@ public final class InputLister {
   public static InputManifest pinInputs(
       FileSystem storage, List<StoragePath> inputs, boolean allowEmpty, ListingScope scope)
       throws StorageException {
+    return pinInputs(storage, inputs, allowEmpty, RowPredicate.TRUE, scope);
+  }
+
+  /** Also leaves out the files that {@code predicate} excludes, which may still be written. */
+  public static InputManifest pinInputs(
+      FileSystem storage,
+      List<StoragePath> inputs,
+      boolean allowEmpty,
+      RowPredicate predicate,
+      ListingScope scope)
+      throws StorageException {
     return new InputLister(
             new StableListing(storage, allowEmpty, scope, StableListing.DEFAULT_TIMEOUT))
-        .listInputs(inputs);
+        .listInputs(inputs, predicate);
   }
 
   InputManifest listInputs(List<StoragePath> inputs) throws StorageException {
+    return listInputs(inputs, RowPredicate.TRUE);
+  }
+
+  private InputManifest listInputs(List<StoragePath> inputs, RowPredicate predicate)
+      throws StorageException {
     if (inputs.isEmpty()) {
       throw new StorageException("The job has no input");
     }
@@ -76,8 +94,11 @@ public final class InputLister {
     var distinctFiles = new DistinctFiles(storage);
     Map<StoragePath, List<LocatedStatus.Block>> blocks = new HashMap<>();
     matches.files().values().removeIf(file -> file.status().isDirectoryMarker());
+    var pruner = new PathPruner(predicate);
     for (LocatedStatus file : matches.files().values()) {
-      checkClosed(file);
+      if (pruner.mayMatch(file.status().path())) {
+        checkClosed(file);
+      }
       StoragePath path = file.status().path();
       StoragePath canonicalPath = links.resolveLinks(path);
       if (!canonicalPath.equals(path)) {
@@ -91,13 +112,25 @@ public final class InputLister {
     }
     tables.checkNoTable(storage, matches.wholeDirectories());
     List<InputFile> files = distinctFiles.listFiles();
-    checkNames(resolvedInputs, matches, files);
+    List<InputFile> kept = files.stream().filter(file -> pruner.mayMatch(file.path())).toList();
+    matches.files().keySet().removeIf(path -> !pruner.mayMatch(path));
+    blocks.keySet().retainAll(matches.files().keySet());
+    checkNames(resolvedInputs, matches, kept);
     Set<StoragePath> skippedPaths = matches.skippedPaths();
     files.forEach(file -> skippedPaths.remove(file.path()));
     skippedPaths.removeAll(matches.wholeDirectories());
     List<StoragePath> sortedSkippedPaths = skippedPaths.stream().sorted().toList();
     checkNoInterruptedOverwrite(sortedSkippedPaths);
-    return new InputManifest(files, sortedSkippedPaths, blocks);
+    return new InputManifest(
+        kept,
+        sortedSkippedPaths,
+        blocks,
+        files.size() - kept.size(),
+        sumLengths(files) - sumLengths(kept));
+  }
+
+  private static long sumLengths(List<InputFile> files) {
+    return files.stream().mapToLong(InputFile::length).sum();
   }
 
   private void checkNames(

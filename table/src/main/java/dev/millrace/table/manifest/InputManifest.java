@@ -16,12 +16,30 @@ import java.util.Map;
  * @param files each once, in the unsigned byte order of their paths
  * @param skippedPaths entries left out because their names start with {@code _} or {@code .}
  * @param blocks block locations at submission, for the files that have any
+ * @param prunedFileCount the files that are left out because the input's predicate excludes them
+ * @param prunedBytes their total length
  */
 public record InputManifest(
     List<InputFile> files,
     List<StoragePath> skippedPaths,
-    Map<StoragePath, List<LocatedStatus.Block>> blocks) {
+    Map<StoragePath, List<LocatedStatus.Block>> blocks,
+    long prunedFileCount,
+    long prunedBytes) {
   public static final int MAX_FILE_COUNT = 1_000_000;
+
+  public InputManifest(
+      List<InputFile> files,
+      List<StoragePath> skippedPaths,
+      Map<StoragePath, List<LocatedStatus.Block>> blocks) {
+    this(files, skippedPaths, blocks, 0, 0);
+  }
+
+  /** Returns what was pruned, by the names that reports and the coordinator's log use. */
+  public Map<String, Long> getFilterCounts() {
+    return prunedFileCount == 0
+        ? Map.of()
+        : Map.of("prunedFiles", prunedFileCount, "prunedFileBytes", prunedBytes);
+  }
 
   public static StorageException createFileCountFailure() {
     return new StorageException("The input has more than " + MAX_FILE_COUNT + " files");

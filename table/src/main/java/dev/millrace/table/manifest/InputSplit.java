@@ -2,21 +2,14 @@ package dev.millrace.table.manifest;
 
 import dev.millrace.storage.InputFile;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The input of one map task: at least one byte range, in reading order. */
 public record InputSplit(List<Range> ranges) {
   /**
    * A byte range of a file, which owns the records that start in it. A compressed file is always
    * one range, and an empty file is one range of length 0.
-   *
-   * @param tableFile null unless the file belongs to an Iceberg table
    */
-  public record Range(InputFile file, long offset, long length, @Nullable TableFile tableFile) {
-    public Range(InputFile file, long offset, long length) {
-      this(file, offset, length, null);
-    }
-  }
+  public record Range(InputFile file, long offset, long length) {}
 
   public InputSplit {
     ranges = List.copyOf(ranges);

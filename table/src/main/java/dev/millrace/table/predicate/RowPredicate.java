@@ -1,6 +1,7 @@
 package dev.millrace.table.predicate;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -11,6 +12,8 @@ import java.util.stream.Stream;
  * DuckDB and Spark, NaN equals itself and exceeds every number, and both zeros are equal.
  */
 public sealed interface RowPredicate {
+  RowPredicate TRUE = new And(List.of());
+
   /**
    * Parses {@code text}.
    *
@@ -38,9 +41,47 @@ public sealed interface RowPredicate {
   /** A condition on one column. */
   sealed interface Leaf extends RowPredicate {
     ColumnPath column();
+
+    default List<Literal> literals() {
+      return this instanceof Comparison comparison ? List.of(comparison.literal()) : List.of();
+    }
+
+    /** Returns this condition with its literals converted. */
+    default Leaf mapLiterals(UnaryOperator<Literal> converter) {
+      return switch (this) {
+        case Comparison old -> new Comparison(column(), old.operator, converter.apply(old.literal));
+        case In old -> new In(column(), literals().stream().map(converter).toList(), old.isNegated);
+        default -> this;
+      };
+    }
+
+    /**
+     * Returns this condition for a column without a type, which is read as the type of the
+     * literals. Strings are timestamps if all of them spell one.
+     */
+    default Leaf inferLiteralTypes() {
+      return literals().stream()
+              .allMatch(old -> old instanceof Literal.Text text && text.findInstant().isPresent())
+          ? mapLiterals(
+              old -> new Literal.Timestamp(((Literal.Text) old).findInstant().orElseThrow()))
+          : this;
+    }
   }
 
-  record Comparison(ColumnPath column, Operator operator, Literal literal) implements Leaf {}
+  record Comparison(ColumnPath column, Operator operator, Literal literal) implements Leaf {
+    /** Returns whether an untyped value and a string are ordered otherwise as numbers. */
+    public boolean isAmbiguousFor(String value) {
+      if (!operator.isOrdering() || !(literal instanceof Literal.Text text)) {
+        return false;
+      }
+      return new Literal.Text(value)
+          .findNumber()
+          .flatMap(number -> text.findNumber().map(number::compareTo))
+          .filter(
+              order -> operator.accepts(order) != operator.accepts(value.compareTo(text.value())))
+          .isPresent();
+    }
+  }
 
   /** The literals are of one class. There are none if NULL has made the condition unsatisfiable. */
   record In(ColumnPath column, List<Literal> literals, boolean isNegated) implements Leaf {}

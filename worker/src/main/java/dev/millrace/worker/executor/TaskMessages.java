@@ -148,6 +148,7 @@ final class TaskMessages {
             .setSkippedDigest(map.skippedDigest())
             .setFirstBadRecord(map.firstBadRecord())
             .putAllSkippedLines(map.inputTally().getSkippedLines())
+            .putAllFilterCounts(map.inputTally().getFilterCounts())
             .addAllInexactMembers(map.inputTally().listInexactMembers())
             .addAllShadowedMembers(map.inputTally().listShadowedMembers())
             .putAllStoredTypeMasks(map.inputTally().getSpellings().getStoredMasks())

@@ -333,7 +333,8 @@ public final class JobQueries {
             hasFailed ? 0 : totals.getOutputRecords(),
             hasFailed ? 0 : totals.getOutputBytes(),
             totals.getBadRecords(),
-            new TreeMap<>(totals.getSkippedLinesMap()));
+            new TreeMap<>(totals.getSkippedLinesMap()),
+            new TreeMap<>(totals.getFilterCountsMap()));
     Map<String, Long> phaseMillis = new TreeMap<>();
     totals
         .getPhaseNanosMap()

@@ -329,6 +329,10 @@ record PipelineProgress(JobSubmitted submission) {
             (reason, count) ->
                 sum.putSkippedLines(reason, count + sum.getSkippedLinesOrDefault(reason, 0)));
     stage
+        .getFilterCountsMap()
+        .forEach(
+            (key, count) -> sum.putFilterCounts(key, count + sum.getFilterCountsOrDefault(key, 0)));
+    stage
         .getPhaseNanosMap()
         .forEach(
             (name, value) -> sum.putPhaseNanos(name, value + sum.getPhaseNanosOrDefault(name, 0)));

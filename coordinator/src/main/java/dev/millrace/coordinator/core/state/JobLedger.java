@@ -344,7 +344,8 @@ public final class JobLedger {
             .setReducerCount(reduces.getTaskCount())
             .setFinishedMapCount(maps.getWinnerCount())
             .setFinishedReducerCount(reduces.getWinnerCount())
-            .setPlannedInputBytes(plannedInputBytes);
+            .setPlannedInputBytes(plannedInputBytes)
+            .putAllFilterCounts(getPlan().getFilterCountsMap());
     if (isComplete() && rowShapeCheck.hasEmptyFile()) {
       builder.setOutputBytes(
           streamParts()

@@ -37,6 +37,7 @@ final class WinnerTotals {
   private final Map<String, Sum> unreadParameters = new TreeMap<>();
 
   private final Map<String, Sum> skippedLines = new TreeMap<>();
+  private final Map<String, Sum> filterCounts = new TreeMap<>();
 
   /** For each column, the number of maps that found it. */
   private final Map<String, Sum> columnPresence = new TreeMap<>();
@@ -141,6 +142,7 @@ final class WinnerTotals {
     counters.forEach((name, sum) -> copy.putCounters(name, sum.toSaturatedLong()));
     phaseNanos.forEach((name, sum) -> copy.putPhaseNanos(name, sum.toSaturatedLong()));
     skippedLines.forEach((reason, sum) -> copy.putSkippedLines(reason, sum.toSaturatedLong()));
+    filterCounts.forEach((key, sum) -> copy.putFilterCounts(key, sum.toSaturatedLong()));
     return copy;
   }
 
@@ -159,6 +161,8 @@ final class WinnerTotals {
       accumulateShuffle(totals.getProducedBuilder(), map.getProduced(), sign);
       map.getSkippedLinesMap()
           .forEach((reason, count) -> accumulateSum(skippedLines, reason, count, sign));
+      map.getFilterCountsMap()
+          .forEach((key, count) -> accumulateSum(filterCounts, key, count, sign));
       map.getNormalizedNumberColumnsList()
           .forEach(name -> accumulateMask(storedTypeColumns, name, SpellingMasks.NUMBER, sign));
       map.getTrailingZeroColumnsList()

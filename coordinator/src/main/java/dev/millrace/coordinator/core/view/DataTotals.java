@@ -15,8 +15,10 @@ public record DataTotals(
     long outputRecords,
     long outputBytes,
     long badRecords,
-    Map<String, Long> skippedLines) {
+    Map<String, Long> skippedLines,
+    Map<String, Long> filterCounts) {
   public DataTotals {
     skippedLines = requireNonNullElse(skippedLines, Map.of()); // Absent in a reply of 0.2.0.
+    filterCounts = requireNonNullElse(filterCounts, Map.of()); // Absent in a reply of 0.4.0.
   }
 }

@@ -153,6 +153,9 @@ export function createNotices(job, attempts) {
     Object.entries(job.totals.skippedLines).map(([reason, count]) =>
       createNotice("neutral", `Lines skipped: ${formatCount(count)}`, reason),
     ),
+    Object.entries(job.totals.filterCounts ?? {}).map(([name, count]) =>
+      createNotice("neutral", `Excluded input: ${formatCount(count)}`, name),
+    ),
     job.warnings.map((warning) => createNotice("warning", "Warning", warning)),
   ];
 }

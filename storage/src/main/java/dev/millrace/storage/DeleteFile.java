@@ -1,6 +1,5 @@
-package dev.millrace.table.manifest;
+package dev.millrace.storage;
 
-import dev.millrace.storage.InputFile;
 import java.util.List;
 
 /** A file that deletes rows of an Iceberg data file. It is pinned like any input file. */

@@ -1,4 +1,4 @@
-package dev.millrace.table.manifest;
+package dev.millrace.storage;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
