@@ -14,8 +14,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * An absolute, normalized path in a storage system, written {@code file:///a/b} or {@code
- * hdfs://authority/a/b}.
+ * An absolute, normalized path in a storage system, written {@code file:///a/b}, {@code
+ * hdfs://authority/a/b} or {@code s3://bucket/a/b}. The scheme {@code s3a} becomes {@code s3}.
  *
  * <p>As in Hadoop, the text is literal: {@code %}, {@code #} and spaces are ordinary characters.
  * Convert a local path with {@link #of(Path)}, never through {@link Path#toUri()}. Paths are
@@ -25,14 +25,23 @@ public record StoragePath(String scheme, String authority, String path)
     implements Comparable<StoragePath> {
   public static final String FILE_SCHEME = "file";
   public static final String HDFS_SCHEME = "hdfs";
+  public static final String S3_SCHEME = "s3";
 
   private static final Pattern URI_PATTERN =
       Pattern.compile("([A-Za-z][A-Za-z0-9+.-]*):(?=/)(?://([^/]*))?(.*)", Pattern.DOTALL);
+  private static final Pattern BUCKET_PATTERN = Pattern.compile("[A-Za-z0-9._-]+");
 
   public StoragePath {
-    if (!scheme.equals(FILE_SCHEME) && !scheme.equals(HDFS_SCHEME)) {
+    if (scheme.equals(S3_SCHEME) || scheme.equals("s3a")) {
+      scheme = S3_SCHEME;
+      if (!BUCKET_PATTERN.matcher(authority).matches()) {
+        // The text is left out, because it may have the form KEY:SECRET@BUCKET.
+        throw new IllegalArgumentException(
+            "An S3 URI has the form s3://BUCKET/KEY, without a port or credentials");
+      }
+    } else if (!scheme.equals(FILE_SCHEME) && !scheme.equals(HDFS_SCHEME)) {
       throw new IllegalArgumentException(
-          "Unsupported URI scheme '" + scheme + ":'; use file: or hdfs:");
+          "Unsupported URI scheme '" + scheme + ":'; use file:, hdfs: or s3:");
     }
     if (scheme.equals(FILE_SCHEME) && !authority.isEmpty()) {
       throw new IllegalArgumentException(
@@ -93,6 +102,10 @@ public record StoragePath(String scheme, String authority, String path)
 
   public boolean isHdfs() {
     return scheme.equals(HDFS_SCHEME);
+  }
+
+  public boolean isS3() {
+    return scheme.equals(S3_SCHEME);
   }
 
   public boolean isRoot() {

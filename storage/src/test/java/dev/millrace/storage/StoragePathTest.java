@@ -17,7 +17,10 @@ class StoragePathTest {
 
   @Test
   void refusesOtherSchemesAndFileHosts() {
-    assertThatThrownBy(() -> StoragePath.parse("s3a://bucket/a")).hasMessageContaining("s3a");
+    assertThatThrownBy(() -> StoragePath.parse("gs://bucket/a")).hasMessageContaining("gs");
+    assertThatThrownBy(() -> StoragePath.parse("s3a://key:hidden@bucket/a"))
+        .hasMessageContaining("credentials")
+        .hasMessageNotContaining("hidden");
     assertThatThrownBy(() -> StoragePath.parse("file://data/a"))
         .hasMessageContaining("names a host");
   }

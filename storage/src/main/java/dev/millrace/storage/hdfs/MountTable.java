@@ -69,8 +69,11 @@ final class MountTable {
     for (Map.Entry<StoragePath, String> link : targetsByMountPoint.descendingMap().entrySet()) {
       if (path.startsWith(link.getKey())) {
         try {
-          return StoragePath.parse(link.getValue().trim())
-              .resolve(path.path().substring(link.getKey().path().length()));
+          StoragePath target = StoragePath.parse(link.getValue().trim());
+          if (target.isS3()) {
+            throw new IllegalArgumentException("name the s3: URI itself");
+          }
+          return target.resolve(path.path().substring(link.getKey().path().length()));
         } catch (IllegalArgumentException e) {
           throw new StorageException(
               "The ViewFs mount table maps %s into %s: %s"

@@ -4,13 +4,13 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 
 /** Reuses chunks, which live long enough to fill the old generation otherwise. Thread-safe. */
-final class ChunkPool {
+public final class ChunkPool {
   /** The step in which bytes are transferred. It fits in the L2 cache. */
-  static final int CHUNK_BYTES = 256 << 10;
+  public static final int CHUNK_BYTES = 256 << 10;
 
   private final BlockingQueue<byte[]> freeChunks;
 
-  ChunkPool(int maxFreeCount) {
+  public ChunkPool(int maxFreeCount) {
     freeChunks = new ArrayBlockingQueue<>(maxFreeCount);
   }
 
@@ -18,7 +18,7 @@ final class ChunkPool {
    * Returns an array of at least {@code length} bytes. A small one is not pooled, so many short
    * ranges hold no more memory than their length.
    */
-  byte[] allocateChunk(int length) {
+  public byte[] allocateChunk(int length) {
     if (length <= CHUNK_BYTES / 2) {
       return new byte[length];
     }
@@ -26,7 +26,7 @@ final class ChunkPool {
     return chunk == null ? new byte[CHUNK_BYTES] : chunk;
   }
 
-  void releaseChunk(byte[] chunk) {
+  public void releaseChunk(byte[] chunk) {
     if (chunk.length == CHUNK_BYTES) {
       freeChunks.offer(chunk);
     }

@@ -3,11 +3,11 @@ package dev.millrace.storage.replica;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** Creates the daemon threads that block on replicas. */
-final class ReplicaThreads {
+/** Creates the daemon threads that block on remote storage. */
+public final class ReplicaThreads {
   private ReplicaThreads() {}
 
-  static ExecutorService createPool(String threadName) {
+  public static ExecutorService createPool(String threadName) {
     return Executors.newCachedThreadPool(body -> createThread(threadName, body));
   }
 

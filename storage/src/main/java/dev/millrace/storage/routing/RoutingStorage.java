@@ -6,6 +6,7 @@ import dev.millrace.storage.FileSystem;
 import dev.millrace.storage.HostPreferences;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.LocatedStatus;
+import dev.millrace.storage.ObjectStore;
 import dev.millrace.storage.PinnedFile;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageOutput;
@@ -15,6 +16,8 @@ import dev.millrace.storage.file.FileStorage;
 import dev.millrace.storage.hdfs.HdfsStorage;
 import dev.millrace.storage.hdfs.HdfsUser;
 import dev.millrace.storage.hdfs.TaskTokens;
+import dev.millrace.storage.s3.S3Settings;
+import dev.millrace.storage.s3.S3Storage;
 import java.io.InputStream;
 import java.time.Instant;
 import java.util.HashMap;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /** Passes each call to the storage system that its path names. A process needs one instance. */
 public final class RoutingStorage implements FileSystem {
@@ -33,6 +37,8 @@ public final class RoutingStorage implements FileSystem {
   private final FileSystem local;
   private final Map<String, FileSystem> hdfsByAuthority = new HashMap<>();
   private final HdfsConnector connector;
+  private final S3Settings s3Settings;
+  private @Nullable ObjectStore s3;
   private HostPreferences preferences = HostPreferences.NONE;
   private TransferMeter meter = new TransferMeter();
 
@@ -40,12 +46,16 @@ public final class RoutingStorage implements FileSystem {
     this(System.getenv());
   }
 
-  /** Takes {@code HADOOP_CONF_DIR} and the Kerberos variables from {@code environment}. */
+  /** Takes {@code HADOOP_CONF_DIR}, the Kerberos and the AWS variables from {@code environment}. */
   public RoutingStorage(Map<String, String> environment) {
-    this(new FileStorage(), path -> HdfsStorage.connect(path, environment));
+    this(
+        new FileStorage(),
+        path -> HdfsStorage.connect(path, environment),
+        new S3Settings(environment));
   }
 
-  RoutingStorage(FileSystem local, HdfsConnector connector) {
+  RoutingStorage(FileSystem local, HdfsConnector connector, S3Settings s3Settings) {
+    this.s3Settings = s3Settings;
     this.local = local;
     this.connector = connector;
   }
@@ -54,12 +64,14 @@ public final class RoutingStorage implements FileSystem {
   public static FileSystem createForTask(String user, TaskTokens tokens) {
     // Hadoop's classes are loaded only for an hdfs: path.
     return new RoutingStorage(
-        new FileStorage(), path -> HdfsUser.ofTokens(user, System.getenv(), tokens).connect(path));
+        new FileStorage(),
+        path -> HdfsUser.ofTokens(user, System.getenv(), tokens).connect(path),
+        S3Settings.createForUser(System.getenv(), Optional::empty));
   }
 
   @Override
   public Optional<FileStatus> findStatus(StoragePath path) throws StorageException {
-    return selectStorage(path).findStatus(path);
+    return selectStore(path).findStatus(path);
   }
 
   @Override
@@ -74,7 +86,7 @@ public final class RoutingStorage implements FileSystem {
 
   @Override
   public Optional<String> findMount(StoragePath path) throws StorageException {
-    return selectStorage(path).findMount(path);
+    return path.isS3() ? Optional.empty() : selectStorage(path).findMount(path);
   }
 
   @Override
@@ -94,17 +106,17 @@ public final class RoutingStorage implements FileSystem {
 
   @Override
   public List<FileStatus> listDirectory(StoragePath directory) throws StorageException {
-    return selectStorage(directory).listDirectory(directory);
+    return selectStore(directory).listDirectory(directory);
   }
 
   @Override
   public List<LocatedStatus> listLocated(StoragePath path) throws StorageException {
-    return selectStorage(path).listLocated(path);
+    return selectStore(path).listLocated(path);
   }
 
   @Override
   public void requireAllServers(StoragePath directory) throws StorageException {
-    selectStorage(directory).requireAllServers(directory);
+    selectStore(directory).requireAllServers(directory);
   }
 
   @Override
@@ -114,22 +126,22 @@ public final class RoutingStorage implements FileSystem {
 
   @Override
   public StoragePath resolveCanonicalPath(StoragePath path) throws StorageException {
-    return selectStorage(path).resolveCanonicalPath(path);
+    return path.isS3() ? path : selectStorage(path).resolveCanonicalPath(path);
   }
 
   @Override
   public InputStream openFile(StoragePath file, long offset) throws StorageException {
-    return selectStorage(file).openFile(file, offset);
+    return selectStore(file).openFile(file, offset);
   }
 
   @Override
   public PinnedFile openPinnedFile(InputFile file) throws StorageException {
-    return selectStorage(file.path()).openPinnedFile(file);
+    return selectStore(file.path()).openPinnedFile(file);
   }
 
   @Override
   public StorageOutput createFile(StoragePath file) throws StorageException {
-    return selectStorage(file).createFile(file);
+    return selectStore(file).createFile(file);
   }
 
   @Override
@@ -142,6 +154,9 @@ public final class RoutingStorage implements FileSystem {
   public synchronized void setTransferMeter(TransferMeter meter) {
     this.meter = meter;
     hdfsByAuthority.values().forEach(storage -> storage.setTransferMeter(meter));
+    if (s3 != null) {
+      s3.setTransferMeter(meter);
+    }
   }
 
   @Override
@@ -203,17 +218,17 @@ public final class RoutingStorage implements FileSystem {
 
   @Override
   public void publishFile(StoragePath file, byte[] content) throws StorageException {
-    selectStorage(file).publishFile(file, content);
+    selectStore(file).publishFile(file, content);
   }
 
   @Override
   public void publishInlineFile(StoragePath file, byte[] content) throws StorageException {
-    selectStorage(file).publishInlineFile(file, content);
+    selectStore(file).publishInlineFile(file, content);
   }
 
   @Override
   public byte[] readInlineFile(StoragePath file) throws StorageException {
-    return selectStorage(file).readInlineFile(file);
+    return selectStore(file).readInlineFile(file);
   }
 
   @Override
@@ -233,12 +248,43 @@ public final class RoutingStorage implements FileSystem {
 
   @Override
   public void deleteRecursively(StoragePath path) throws StorageException {
-    selectStorage(path).deleteRecursively(path);
+    selectStore(path).deleteRecursively(path);
+  }
+
+  @Override
+  public void transferFile(StoragePath source, StoragePath target) throws StorageException {
+    selectStore(source).transferFile(source, target);
+  }
+
+  @Override
+  public void createMarker(StoragePath path) throws StorageException {
+    selectStore(path).createMarker(path);
+  }
+
+  @Override
+  public void createPrivateDirectory(StoragePath directory) throws StorageException {
+    selectStore(directory).createPrivateDirectory(directory);
   }
 
   @Override
   public synchronized void close() {
     hdfsByAuthority.values().forEach(FileSystem::close);
+    if (s3 != null) {
+      s3.close();
+    }
+  }
+
+  private ObjectStore selectStore(StoragePath path) throws StorageException {
+    return path.isS3() ? connectS3() : selectStorage(path);
+  }
+
+  /** The SDK's classes are loaded only here. */
+  private synchronized ObjectStore connectS3() throws StorageException {
+    if (s3 == null) {
+      s3 = S3Storage.connect(s3Settings);
+      s3.setTransferMeter(meter);
+    }
+    return s3;
   }
 
   private FileSystem selectStorage(StoragePath path) throws StorageException {

@@ -7,8 +7,10 @@ import dev.millrace.storage.file.FileStorage;
 import dev.millrace.storage.hdfs.HdfsUser;
 import dev.millrace.storage.hdfs.TaskCredentials;
 import dev.millrace.storage.identity.FileImpersonation;
+import dev.millrace.storage.s3.S3Settings;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Lets a privileged process reach storage with each user's rights. Thread-safe. */
@@ -53,7 +55,12 @@ public final class UserStorages implements AutoCloseable {
         _ -> {
           HdfsUser hdfs = HdfsUser.ofProxy(name, System.getenv(), requiresKerberos);
           FileSystem local = new FileImpersonation(name, minUserId).applyTo(new FileStorage());
-          return new User(hdfs, new RoutingStorage(local, hdfs::connect));
+          return new User(
+              hdfs,
+              new RoutingStorage(
+                  local,
+                  hdfs::connect,
+                  S3Settings.createForUser(System.getenv(), Optional::empty)));
         });
   }
 }
