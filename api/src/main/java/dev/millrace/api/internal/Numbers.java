@@ -20,6 +20,16 @@ public final class Numbers {
 
   private Numbers() {}
 
+  /**
+   * Returns a decimal that equals {@code BigDecimal.valueOf(unscaled, scale)}. That method may return
+   * a cached object, which keeps escape analysis from removing the others.
+   */
+  public static BigDecimal createDecimal(long unscaled, int scale) {
+    return scale == Integer.MIN_VALUE
+        ? BigDecimal.valueOf(unscaled, scale)
+        : new BigDecimal(unscaled).scaleByPowerOfTen(-scale);
+  }
+
   /** Parses an integer in any notation that is exact, such as {@code 12.0} or {@code 1.2E+1}. */
   public static long parseLong(byte[] bytes, int start, int end) {
     long value = parseWordOfDigits(bytes, start, end);

@@ -1,5 +1,6 @@
 package dev.millrace.format.encoding;
 
+import dev.millrace.api.internal.Numbers;
 import dev.millrace.api.Text;
 import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.Bytes;
@@ -59,6 +60,22 @@ public final class Decoder {
     return Double.longBitsToDouble(ordered ^ ((~ordered >> 63) | Long.MIN_VALUE));
   }
 
+  /** Reads a varint into {@code target[index]}. Returns false if it exceeds a long. */
+  public boolean tryReadVarint(long[] target, int index) {
+    long word = Bytes.readPaddedWord(bytes, position);
+    long lastBytes = ~word & Bytes.HIGH_BITS;
+    if (lastBytes == 0) {
+      long[] halves = new long[2];
+      readWideVarint(halves);
+      target[index] = halves[1];
+      return halves[0] == halves[1] >> 63;
+    }
+    long zigzag = Long.compress(word & (lastBytes ^ (lastBytes - 1)), Encoders.VARINT_BITS);
+    position += Bytes.getMatchIndex(lastBytes) + 1;
+    target[index] = (zigzag >>> 1) ^ -(zigzag & 1);
+    return true;
+  }
+
   /** Reads a varint of up to 128 bits into {@code halves}: the high half, then the low one. */
   public void readWideVarint(long[] halves) {
     long zigzagLow = 0;
@@ -98,19 +115,45 @@ public final class Decoder {
 
   public BigDecimal readDecimal() {
     int scale = (int) readLong();
-    int start = position;
-    long unscaled = bytes[position] >> 7;
-    for (int byteCount = 0; bytes[position] != Encoders.TERMINATOR; byteCount++) {
-      if (byteCount == Long.BYTES) {
-        position = start;
-        return new BigDecimal(new BigInteger(readBytes()), scale);
-      }
-      byte current = bytes[position++];
-      unscaled =
-          unscaled << 8 | (current == Encoders.ESCAPE ? bytes[position++] - 1 : current & 0xFF);
+    long unscaled = readCompactUnscaled();
+    return unscaled == Encoders.NOT_COMPACT
+        ? readWideDecimal(scale)
+        : Numbers.createDecimal(unscaled, scale);
+  }
+
+  /** Reads what follows a decimal's scale, or returns {@link Encoders#NOT_COMPACT} without moving. */
+  public long readCompactUnscaled() {
+    // The first byte has an escape too often for a branch.
+    int escapeCount = (((bytes[position] & 0xFF) ^ Encoders.ESCAPE) - 1) >>> 31;
+    int start = position + escapeCount;
+    long word = Bytes.readPaddedWord(bytes, start) - escapeCount;
+    int byteCount = Bytes.getMatchIndex(Bytes.matchBelow(word | 0xFF, Encoders.ESCAPE + 1));
+    if (byteCount == Long.BYTES || bytes[start + byteCount] != Encoders.TERMINATOR) {
+      return readEscapedUnscaled();
     }
-    position++;
-    return BigDecimal.valueOf(unscaled, scale);
+    position = start + byteCount + 1;
+    return Long.reverseBytes(word) >> (Long.SIZE - Byte.SIZE * byteCount);
+  }
+
+  private long readEscapedUnscaled() {
+    int index = position;
+    long unscaled = bytes[index] >> 7;
+    for (int byteCount = 0; bytes[index] != Encoders.TERMINATOR; byteCount++) {
+      if (byteCount == Long.BYTES) {
+        return Encoders.NOT_COMPACT;
+      }
+      byte current = bytes[index++];
+      unscaled = unscaled << 8 | (current == Encoders.ESCAPE ? bytes[index++] - 1 : current & 0xFF);
+    }
+    if (unscaled != Encoders.NOT_COMPACT) {
+      position = index + 1;
+    }
+    return unscaled;
+  }
+
+  /** Reads what follows a decimal's {@code scale}, of any length. */
+  public BigDecimal readWideDecimal(int scale) {
+    return new BigDecimal(new BigInteger(readBytes()), scale);
   }
 
   /** Returns the number with the smallest scale, not below 0, that represents it. */

@@ -1,5 +1,7 @@
 package dev.millrace.format.encoding;
 
+import dev.millrace.format.record.ByteArrays;
+import java.math.BigInteger;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.Utf8;
 import dev.millrace.format.record.RecordBatch;
@@ -13,12 +15,19 @@ import org.jspecify.annotations.Nullable;
  * position}, may overwrite the batch's padding after its end, and returns that end.
  */
 public final class Encoders {
+/** Stands for an unscaled value that does not fit in a long, or that equals this one. */
+public static final long NOT_COMPACT = Long.MIN_VALUE;
+
+
   /** A long in [-SMALL_LONG_LIMIT, SMALL_LONG_LIMIT) is the single byte {@code value + 128}. */
   static final int SMALL_LONG_LIMIT = 120;
 
   static final int MIN_SMALL_TAG = 128 - SMALL_LONG_LIMIT;
   static final int MAX_SMALL_TAG = 127 + SMALL_LONG_LIMIT;
-  static final byte TERMINATOR = 0;
+  /** The payload of each byte of a varint. */
+static final long VARINT_BITS = ~Bytes.HIGH_BITS;
+
+static final byte TERMINATOR = 0;
 
   /** Bytes 0 and 1 of a terminated string are written as ESCAPE followed by the byte plus 1. */
   static final byte ESCAPE = 1;
@@ -26,7 +35,7 @@ public final class Encoders {
   /** The length up to which copying whole words is faster than System.arraycopy. */
   private static final int SHORT_COPY_BYTES = 2 * Long.BYTES;
 
-  private static final int MAX_COMPACT_DIGITS = 18;
+  
   private static final int MAX_VARINT_BYTES = 19;
 
   private Encoders() {}
@@ -67,7 +76,15 @@ public final class Encoders {
   }
 
   public static int writeVarint(long value, RecordBatch batch, int position) {
-    return writeWideVarint(value >> 63, value, batch, position);
+    long zigzag = (value << 1) ^ (value >> 63);
+    if (zigzag >>> (7 * Long.BYTES) != 0) {
+      return writeWideVarint(value >> 63, value, batch, position);
+    }
+    long word = Long.expand(zigzag, VARINT_BITS);
+    int lastByteShift = (63 - Long.numberOfLeadingZeros(word | 1)) & -Byte.SIZE;
+    word |= Bytes.HIGH_BITS & ((1L << lastByteShift) - 1);
+    Bytes.writeWord(batch.reserveBytes((long) position + Long.BYTES), position, word);
+    return position + 1 + (lastByteShift >>> 3);
   }
 
   /** Writes {@code high * 2^64 + unsigned(low)} as a zigzag LEB128 varint. */
@@ -87,10 +104,11 @@ public final class Encoders {
 
   /** Writes the scale, and then the shortest two's complement of the unscaled value as bytes. */
   public static int writeDecimal(BigDecimal value, RecordBatch batch, int position) {
-    if (isCompact(value)) {
-      return writeCompactDecimal(getCompactUnscaled(value), value.scale(), batch, position);
+    BigInteger integer = value.unscaledValue();
+    if (integer.bitLength() < Long.SIZE) {
+      return writeCompactDecimal(integer.longValue(), value.scale(), batch, position);
     }
-    byte[] unscaled = value.unscaledValue().toByteArray();
+    byte[] unscaled = integer.toByteArray();
     return writeBytes(
         unscaled, 0, unscaled.length, batch, writeLong(value.scale(), batch, position));
   }
@@ -100,8 +118,23 @@ public final class Encoders {
     position = writeLong(scale, batch, position);
     byte[] target = batch.reserveBytes(position + 1L + 2 * Long.BYTES);
     int bitLength = Long.SIZE - Long.numberOfLeadingZeros(unscaled ^ (unscaled >> 63));
-    for (int shift = bitLength & -Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
-      int current = (int) (unscaled >> shift) & 0xFF;
+    int byteCount = (bitLength >>> 3) + 1;
+    long word = Long.reverseBytes(unscaled << (Long.SIZE - Byte.SIZE * byteCount));
+    if (Bytes.getMatchIndex(Bytes.matchBelow(word | 0xFF, ESCAPE + 1)) < byteCount) {
+      return writeEscapedWord(word, byteCount, target, position);
+    }
+    // The first byte needs an escape too often for a branch.
+    int escapeCount = (((int) word & 0xFF) - (ESCAPE + 1)) >>> 31;
+    target[position] = ESCAPE;
+    position += escapeCount;
+    Bytes.writeWord(target, position, word + escapeCount);
+    target[position + byteCount] = TERMINATOR;
+    return position + byteCount + 1;
+  }
+
+  private static int writeEscapedWord(long word, int byteCount, byte[] target, int position) {
+    for (int index = 0; index < byteCount; index++, word >>>= Byte.SIZE) {
+      int current = (int) word & 0xFF;
       if (current <= ESCAPE) {
         target[position++] = ESCAPE;
         current++;
@@ -110,15 +143,6 @@ public final class Encoders {
     }
     target[position] = TERMINATOR;
     return position + 1;
-  }
-
-  public static boolean isCompact(BigDecimal value) {
-    return value.precision() <= MAX_COMPACT_DIGITS;
-  }
-
-  /** Unlike {@code unscaledValue()}, this allocates nothing once it is compiled. */
-  public static long getCompactUnscaled(BigDecimal value) {
-    return value.scaleByPowerOfTen(value.scale()).longValue();
   }
 
   /**
@@ -187,6 +211,50 @@ public final class Encoders {
       }
     }
     return writeEscapedBytes(source, start, end, batch, position);
+  }
+
+  /**
+   * Copies {@code source}, which need not be padded, with a terminator that the returned end does
+   * not include. Returns -1 unless every byte is ASCII and needs no escape.
+   */
+  public static int tryWritePlainAscii(byte[] source, RecordBatch batch, int position) {
+    int length = source.length;
+    byte[] target = batch.reserveBytes(position + 1L + length);
+    long limits = Bytes.LOW_BITS * (ESCAPE + 1);
+    long violations = 0;
+    if (length >= Long.BYTES) {
+      int lastIndex = length - Long.BYTES;
+      long word = Bytes.readWord(source, 0);
+      Bytes.writeWord(target, position, word);
+      violations = word | (word - limits);
+      for (int index = Long.BYTES; index < lastIndex; index += Long.BYTES) {
+        word = Bytes.readWord(source, index);
+        Bytes.writeWord(target, position + index, word);
+        violations |= word | (word - limits);
+      }
+      word = Bytes.readWord(source, lastIndex);
+      Bytes.writeWord(target, position + lastIndex, word);
+      violations |= word | (word - limits);
+    } else if (length > 0) {
+      long word = readShortArray(source);
+      Bytes.writeWord(target, position, word);
+      violations = (word | (word - limits)) & ((1L << (Byte.SIZE * length)) - 1);
+    }
+    target[position + length] = TERMINATOR;
+    return (violations & Bytes.HIGH_BITS) == 0 ? position + length : -1;
+  }
+
+  /** Returns from 1 to 7 bytes as a word, by overlapping loads. */
+  private static long readShortArray(byte[] source) {
+    int length = source.length;
+    if (length >= Integer.BYTES) {
+      int lastIndex = length - Integer.BYTES;
+      return Integer.toUnsignedLong(ByteArrays.getInt(source, 0))
+          | Integer.toUnsignedLong(ByteArrays.getInt(source, lastIndex)) << (Byte.SIZE * lastIndex);
+    }
+    return (source[0] & 0xFF)
+        | (source[length >>> 1] & 0xFF) << (Byte.SIZE * (length >>> 1))
+        | (source[length - 1] & 0xFF) << (Byte.SIZE * (length - 1));
   }
 
   private static int writeEscapedBytes(

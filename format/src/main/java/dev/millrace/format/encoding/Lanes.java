@@ -13,7 +13,10 @@ public final class Lanes {
   /** Returned for a column that has no fixed-width form. */
   public static final int DOES_NOT_FIT = -1;
 
-  private static final int MAX_SCALE = 64;
+  /** The low bits of a decimal's head, which hold its scale. */
+public static final int SCALE_BITS = Byte.SIZE;
+
+private static final int MAX_SCALE = 64;
 
   private Lanes() {}
 
@@ -35,23 +38,29 @@ public final class Lanes {
     return storeLong(value.getNano(), lanes, storeLong(value.getEpochSecond(), lanes, index));
   }
 
+
+  public static long toHead(long high, int scale) {
+    return high << SCALE_BITS | (scale & 0xFF);
+  }
+
+  public static int storeCompactDecimal(long unscaled, int scale, long[] lanes, int index) {
+    return storeHalves(unscaled >> 63, unscaled, scale, lanes, index);
+  }
+
   public static int storeDecimal(BigDecimal value, long[] lanes, int index) {
-    int scale = value.scale();
+    BigInteger unscaled = value.unscaledValue();
+    return unscaled.bitLength() >= 2 * Long.SIZE - SCALE_BITS
+        ? DOES_NOT_FIT
+        : storeHalves(
+            unscaled.shiftRight(Long.SIZE).longValue(), unscaled.longValue(), value.scale(), lanes, index);
+  }
+
+  private static int storeHalves(long high, long low, int scale, long[] lanes, int index) {
     if (scale > MAX_SCALE || scale < -MAX_SCALE) {
       return DOES_NOT_FIT;
     }
-    if (Encoders.isCompact(value)) {
-      long unscaled = Encoders.getCompactUnscaled(value);
-      lanes[index] = unscaled >> 63;
-      lanes[index + 1] = unscaled;
-    } else {
-      BigInteger unscaled = value.unscaledValue();
-      if (unscaled.bitLength() >= 2 * Long.SIZE) {
-        return DOES_NOT_FIT;
-      }
-      lanes[index] = unscaled.shiftRight(Long.SIZE).longValue();
-      lanes[index + 1] = unscaled.longValue();
-    }
-    return storeLong(scale, lanes, index + 2);
+    lanes[index] = low;
+    lanes[index + 1] = toHead(high, scale);
+    return index + 2;
   }
 }

@@ -1,5 +1,6 @@
 package dev.millrace.format.parquet;
 
+import dev.millrace.api.internal.Numbers;
 import dev.millrace.api.internal.ByteRange;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -40,6 +41,6 @@ final class DecimalColumn extends ValueColumn {
         unscaled = unscaled << Byte.SIZE | Byte.toUnsignedLong(bytes[index]);
       }
     }
-    return BigDecimal.valueOf(unscaled, scale);
+    return Numbers.createDecimal(unscaled, scale);
   }
 }

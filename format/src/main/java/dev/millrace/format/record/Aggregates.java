@@ -31,8 +31,8 @@ public record Aggregates(List<Column> columns) {
     DOUBLE(1),
     /** Seconds, then nanoseconds. */
     INSTANT(2),
-    /** The high and the low half of the unscaled value, then the scale. */
-    DECIMAL(3),
+    /** The low 64 bits of the unscaled value, then its head: 56 more bits above the scale. */
+ DECIMAL(2),
     BYTES(0);
 
     private final int laneCount;

@@ -26,6 +26,7 @@ public final class TaskContext {
   private @Nullable RowShape rowShape;
   private volatile boolean cancelled;
   private volatile boolean isKeyCheck;
+private volatile boolean isReference;
   private volatile LongSupplier progressCounter = () -> 0;
   private volatile Supplier<Optional<String>> keyDescriber = Optional::empty;
 
@@ -76,6 +77,15 @@ public final class TaskContext {
 
   public boolean isKeyCheck() {
     return isKeyCheck;
+  }
+
+  /** Makes the program use its plain reference code, so that it checks the optimized code. */
+  public void markReference() {
+    isReference = true;
+  }
+
+  public boolean isReference() {
+    return isReference;
   }
 
   public int getTaskIndex() {

@@ -64,7 +64,10 @@ public final class CodecGenerator extends ClassGenerator {
   private final List<DataType> columns;
   private final Encoding encoding;
 
-  private CodecGenerator(DataType rootType, Encoding encoding) {
+  private final boolean isReference;
+
+private CodecGenerator(DataType rootType, Encoding encoding, boolean isReference) {
+this.isReference = isReference;
     this.rootType = rootType;
     this.columns = rootType.getColumns();
     this.encoding = encoding;
@@ -80,7 +83,11 @@ public final class CodecGenerator extends ClassGenerator {
   }
 
   private static Codec defineCodec(DataType type, Encoding encoding) {
-    return new CodecGenerator(type, encoding).createInstance("GeneratedCodec", Codec.class);
+    return new CodecGenerator(type, encoding, false).createInstance("GeneratedCodec", Codec.class); }
+
+  /** Generates a codec that writes the same bytes without {@link DirectEncoders}. */
+  public static Codec generateReferenceCodec(DataType type, Encoding encoding) {
+    return new CodecGenerator(type, encoding, true).createInstance("GeneratedCodec", Codec.class);
   }
 
   @Override
@@ -170,11 +177,44 @@ public final class CodecGenerator extends ClassGenerator {
       case FLOAT, DOUBLE -> invokeLanes(code, "storeDouble", double.class);
       case INSTANT -> invokeLanes(code, "storeInstant", Instant.class);
       case DECIMAL -> {
-        invokeLanes(code, "storeDecimal", BigDecimal.class);
+        splitDecimal(code,
+            () -> invokeLanes(code, "storeCompactDecimal", long.class, int.class),
+            () -> invokeLanes(code, "storeDecimal", BigDecimal.class));
         code.iload(POSITION_SLOT).loadConstant(Lanes.DOES_NOT_FIT);
         code.ifThen(Opcode.IF_ICMPEQ, block -> block.iconst_0().ireturn());
       }
       default -> invokeLanes(code, "storeLong", long.class);
+    }
+  }
+
+  /**
+   * Pops a decimal, and runs {@code compact} with its unscaled long and its scale on the stack, or
+   * else {@code wide} with the object. The branch has a profile for each column, so the JIT removes
+   * the objects of a column that has no wide values.
+   */
+  private static void splitDecimal(CodeBuilder code, Runnable compact, Runnable wide) {
+    int objectSlot = code.allocateLocal(TypeKind.REFERENCE);
+    Label isWide = code.newLabel();
+    Label end = code.newLabel();
+    code.dup().astore(objectSlot);
+    invokeStatic(code, DirectEncoders.class, "getCompactUnscaled", long.class, BigDecimal.class);
+    code.dup2().loadConstant(Encoders.NOT_COMPACT).lcmp().ifeq(isWide);
+    invokeVirtual(code.aload(objectSlot), BigDecimal.class, "scale", int.class);
+    compact.run();
+    code.goto_(end).labelBinding(isWide).pop2().aload(objectSlot);
+    wide.run();
+    code.labelBinding(end);
+  }
+
+  private void writeDecimal(CodeBuilder code) {
+    if (encoding == Encoding.KEY) {
+      invokeEncoder(code, "writeDecimalKey", BigDecimal.class);
+    } else if (isReference) {
+      invokeEncoder(code, "writeDecimal", BigDecimal.class);
+    } else {
+      splitDecimal(code,
+          () -> invokeEncoder(code, "writeCompactDecimal", long.class, int.class),
+          () -> invokeEncoder(code, "writeDecimal", BigDecimal.class));
     }
   }
 
@@ -193,12 +233,12 @@ public final class CodecGenerator extends ClassGenerator {
         code.dup().arraylength().iconst_0().swap();
         invokeEncoder(code, prefix + "Bytes", byte[].class, int.class, int.class);
       }
-      case STRING -> invokeEncoder(code, prefix + "String", String.class);
+      case STRING -> invokeEncoder(code, isReference ? Encoders.class : DirectEncoders.class, prefix + "String", String.class);
       case INT, LONG, BOOLEAN, ENUM, DATE ->
           invokeEncoder(
               code, encoding == Encoding.AGGREGATE ? "writeVarint" : "writeLong", long.class);
       case FLOAT, DOUBLE -> invokeEncoder(code, "writeDouble" + suffix, double.class);
-      case DECIMAL -> invokeEncoder(code, "writeDecimal" + suffix, BigDecimal.class);
+      case DECIMAL -> writeDecimal(code);
       case INSTANT -> invokeEncoder(code, "writeInstant", Instant.class);
       case OPTIONAL -> writeOptional(code, column.getElementType());
       case LIST -> writeList(code, column.getElementType());
@@ -316,21 +356,26 @@ public final class CodecGenerator extends ClassGenerator {
   }
 
   private static void invokeEncoder(CodeBuilder code, String name, Class<?>... valueClasses) {
+    invokeEncoder(code, Encoders.class, name, valueClasses);
+  }
+
+  private static void invokeEncoder(CodeBuilder code, Class<?> owner, String name, Class<?>... valueClasses) {
     MethodTypeDesc method =
         describeMethod(int.class, valueClasses)
             .insertParameterTypes(
                 valueClasses.length, describeClass(RecordBatch.class), describeClass(int.class));
     code.aload(TARGET_SLOT).iload(POSITION_SLOT);
-    code.invokestatic(describeClass(Encoders.class), name, method).istore(POSITION_SLOT);
+    code.invokestatic(describeClass(owner), name, method).istore(POSITION_SLOT);
   }
 
-  private static void invokeLanes(CodeBuilder code, String name, Class<?> valueClass) {
+  private static void invokeLanes(CodeBuilder code, String name, Class<?>... valueClasses) {
+    MethodTypeDesc method = describeMethod(int.class, valueClasses)
+            .insertParameterTypes(valueClasses.length, describeClass(long[].class), describeClass(int.class));
     code.aload(TARGET_SLOT).iload(POSITION_SLOT);
-    invokeStatic(code, Lanes.class, name, int.class, valueClass, long[].class, int.class);
-    code.istore(POSITION_SLOT);
+    code.invokestatic(describeClass(Lanes.class), name, method).istore(POSITION_SLOT);
   }
 
-  private static void invokeVirtual(
+private static void invokeVirtual(
       CodeBuilder code, Class<?> owner, String name, Class<?> result, Class<?>... parameters) {
     code.invoke(
         owner.isInterface() ? Opcode.INVOKEINTERFACE : Opcode.INVOKEVIRTUAL,

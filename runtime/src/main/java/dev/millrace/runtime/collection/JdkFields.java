@@ -5,7 +5,7 @@ import java.lang.reflect.Method;
 import java.util.List;
 
 /**
- * Opens {@code java.lang} and {@code java.util} to the engine alone. {@code --add-opens} would open
+ * Opens {@code java.lang}, {@code java.math} and {@code java.util} to the engine alone. {@code --add-opens} would open
  * them to jobs too, and libraries that use reflection would behave unlike in plain Java.
  */
 public final class JdkFields {
@@ -18,7 +18,7 @@ public final class JdkFields {
           Class.forName("jdk.internal.module.Modules")
               .getMethod("addOpens", Module.class, String.class, Module.class);
       if (addOpens.canAccess(null)) {
-        for (String packageName : List.of("java.lang", "java.util")) {
+        for (String packageName : List.of("java.lang", "java.math", "java.util")) {
           addOpens.invoke(null, Object.class.getModule(), packageName, JdkFields.class.getModule());
         }
       }

@@ -1,5 +1,6 @@
 package dev.millrace.runtime.javajob;
 
+import dev.millrace.shuffle.aggregate.ValueFolder;
 import dev.millrace.format.encoding.ColumnFormatter;
 import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.encoding.Decoder;
@@ -53,7 +54,7 @@ final class GroupCursor {
     guard.context.setKeyDescriber(() -> peekKey(code.createKeyFormatter()));
     this.valueColumns = code.jobClass.valueType().getColumns();
     Aggregates aggregates = code.jobClass.aggregates();
-    this.aggregator = aggregates.isEmpty() ? null : new ValueAggregator(aggregates);
+    this.aggregator = aggregates.isEmpty() ? null : guard.context.isReference() ? new ValueAggregator(aggregates) : ValueFolder.create(aggregates);
   }
 
   boolean nextGroup() {

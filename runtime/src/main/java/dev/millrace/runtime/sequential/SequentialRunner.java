@@ -223,6 +223,7 @@ public final class SequentialRunner implements Closeable {
     var context =
         new TaskContext(
             taskIndex, reducerCount, taskDirectory, maxBadRecords - badRecordCount, badRecords);
+context.markReference();
     if (storage != null) {
       context.setStage(new StageSettings(settings), storage);
     }

@@ -17,7 +17,7 @@ public final class FoldedRecords extends SortedRecords {
 
   private FoldedRecords(SortedRecords source, Aggregates aggregates) {
     this.source = source;
-    this.aggregator = new ValueAggregator(aggregates);
+    this.aggregator = ValueFolder.create(aggregates);
   }
 
   /** Folds {@code source}, whose values are in padded arrays, unless there are no aggregates. */

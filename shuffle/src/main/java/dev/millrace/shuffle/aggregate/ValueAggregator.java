@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Folds values of the encoding {@link Encoding#AGGREGATE} into one. An integer sum has 128 bits,
- * which 2^64 addends cannot overflow.
+ * which 2^64 addends cannot overflow. This is the reference code, which a sequential run uses alone.
  */
-public final class ValueAggregator {
+public sealed class ValueAggregator permits ValueFolder {
   /** Aligning two decimals takes time and memory in proportion to the difference of scales. */
   private static final int MAX_DECIMAL_SCALE = 1000;
 
@@ -28,9 +28,9 @@ public final class ValueAggregator {
 
   private final Column[] columns;
   private final Decoder decoder = new Decoder();
-  private final RecordBatch result = new RecordBatch(1, 0);
+  final RecordBatch result = new RecordBatch(1, 0);
   private final long[] halves = new long[2];
-  private boolean isEmpty = true;
+  boolean isEmpty = true;
 
   // By column index: the halves of an integer, a decimal, or any other column's encoding.
   private final long[] lows;
@@ -73,7 +73,7 @@ public final class ValueAggregator {
       long low = lows[index];
       if (highs[index] != low >> 63
           || (low != (int) low && columns[index].type() == ColumnType.INT)) {
-        return new Overflow(index, LaneAggregator.toBigInteger(highs[index], low));
+        return new Overflow(index, LaneOperations.toBigInteger(highs[index], low));
       }
     }
     return null;

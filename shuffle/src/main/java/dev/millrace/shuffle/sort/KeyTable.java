@@ -1,5 +1,6 @@
 package dev.millrace.shuffle.sort;
 
+import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.ByteArrays;
 import java.util.Arrays;
 
@@ -49,6 +50,15 @@ final class KeyTable {
     sampledHashes = new int[Math.min(INITIAL_SLOT_COUNT, maxSlotCount >>> SAMPLING_BITS)];
     slots = new long[getInitialSlotCount()];
     slotCount = slots.length;
+  }
+
+  /** Hashes the keys of {@code count} records from {@code start}. */
+  static void hashKeys(RecordBatch batch, int start, int count, int[] hashes) {
+    byte[] bytes = batch.getBytes();
+    for (int index = 0; index < count; index++) {
+      hashes[index] =
+          hashKey(bytes, batch.getKeyOffset(start + index), batch.getKeyLength(start + index));
+    }
   }
 
   /** Hashes a padded key. The function is unrelated to the one that chooses partitions. */

@@ -13,7 +13,10 @@ import java.util.Arrays;
  * their length in the top byte, so that reading them in sorted order needs no random access. Any
  * other handle is negative and holds the length above an address in the arena.
  */
-final class ListAccumulator implements ValueAccumulator {
+final class ListAccumulator {
+/** An entry's payload is its index. */
+static final int PAYLOAD_BYTES = Integer.BYTES;
+
   private static final int MAX_INLINE_BYTES = 7;
   private static final int INLINE_LENGTH_SHIFT = MAX_INLINE_BYTES * Byte.SIZE;
 
@@ -36,21 +39,9 @@ final class ListAccumulator implements ValueAccumulator {
     this.maxValueCount = maxValueCount;
   }
 
-  @Override
-  public int getPayloadBytes() {
-    return Integer.BYTES;
-  }
-
-  @Override
-  public void startEntry(
-      int entryIndex, byte[] page, int offset, RecordBatch batch, int recordIndex) {
-    ByteArrays.setInt(page, offset, entryIndex);
-  }
-
-  @Override
-  public int addValues(
-      PageArena keys, int[] addresses, RecordBatch batch, int start, int firstIndex, int count) {
-    for (int index = firstIndex; index < count; index++) {
+  /** Adds {@code count} values to their entries; returns how many fitted. */
+  int addValues(PageArena keys, int[] addresses, RecordBatch batch, int start, int count) {
+    for (int index = 0; index < count; index++) {
       if (!tryStoreValue(batch, start + index)) {
         return index;
       }
@@ -83,8 +74,7 @@ final class ListAccumulator implements ValueAccumulator {
     return true;
   }
 
-  @Override
-  public BufferedRecords openRecords(KeyEntries entries, int[] order) {
+  BufferedRecords openRecords(KeyEntries entries, int[] order) {
     int entryCount = entries.getCount();
     if (sortedHandles.length < valueCount) {
       sortedHandles = new long[Math.min(handles.length, valueCount + valueCount / 8)];
@@ -99,8 +89,7 @@ final class ListAccumulator implements ValueAccumulator {
     return new ListRecords(entries, order);
   }
 
-  @Override
-  public void clear() {
+  void clear() {
     arena.releasePages();
     valueCount = 0;
   }

@@ -1,5 +1,6 @@
 package dev.millrace.shuffle.sort;
 
+import dev.millrace.format.record.ByteArrays;
 import dev.millrace.format.record.Aggregates;
 import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.SortedRecords;
@@ -34,11 +35,9 @@ final class RecordBuffer implements SortBuffer {
   /** The chunk's indexes that {@link #selectRecords} selected. */
   private final int[] selection = new int[CHUNK_RECORD_COUNT];
 
-  private final KeyEntries entries;
-  private final KeyTable table;
-  private final KeySorter sorter;
+  final KeyEntries entries; final KeyTable table; final KeySorter sorter;
   private final ListAccumulator lists;
-  private ValueAccumulator accumulator;
+  
 
   @SuppressWarnings("unused") // Written so that the JIT compiler keeps the prefetching loads.
   private int prefetchedSum;
@@ -50,12 +49,7 @@ final class RecordBuffer implements SortBuffer {
     table = new KeyTable(maxEntryCount);
     sorter = new KeySorter(entries);
     lists = new ListAccumulator(memory, (int) (memory.getBudgetBytes() / BUDGET_BYTES_PER_VALUE));
-    accumulator = lists;
-  }
-
-  /** Prepares the empty buffer to fold lanes or, without {@code aggregates}, to keep all values. */
-  void setAggregates(Aggregates aggregates) {
-    accumulator = aggregates.isEmpty() ? lists : new LaneAccumulator(aggregates);
+    
   }
 
   @Override
@@ -63,7 +57,8 @@ final class RecordBuffer implements SortBuffer {
     int index = startIndex;
     while (index < batch.getRecordCount()) {
       int end = findChunkEnd(batch, index);
-      index = addValues(batch, index, resolveKeys(batch, index, end));
+      int resolvedCount = resolveKeys(batch, index, end) - index;
+index += lists.addValues(entries.arena, addresses, batch, index, resolvedCount);
       if (index < end) {
         break;
       }
@@ -73,12 +68,12 @@ final class RecordBuffer implements SortBuffer {
 
   @Override
   public SortedRecords sortRecords() {
-    return accumulator.openRecords(entries, sorter.sortEntries());
+    return lists.openRecords(entries, sorter.sortEntries());
   }
 
   @Override
   public void clear() {
-    accumulator.clear();
+    lists.clear();
     entries.clear();
     table.clear();
   }
@@ -95,7 +90,7 @@ final class RecordBuffer implements SortBuffer {
   /** Fills {@link #addresses}; returns the first record that got no entry, or {@code end}. */
   private int resolveKeys(RecordBatch batch, int start, int end) {
     int count = end - start;
-    hashKeys(batch, start, count);
+    KeyTable.hashKeys(batch, start, count, hashes);
     table.findEntries(hashes, addresses, count);
     int candidateCount = selectRecords(count, true);
     prefetchCandidates(candidateCount);
@@ -103,15 +98,6 @@ final class RecordBuffer implements SortBuffer {
     int missCount = selectRecords(count, false);
     int resolvedCount = resolveMisses(batch, start, missCount);
     return resolvedCount == missCount ? end : start + selection[resolvedCount];
-  }
-
-  private void hashKeys(RecordBatch batch, int start, int count) {
-    byte[] bytes = batch.getBytes();
-    for (int index = 0; index < count; index++) {
-      hashes[index] =
-          KeyTable.hashKey(
-              bytes, batch.getKeyOffset(start + index), batch.getKeyLength(start + index));
-    }
   }
 
   /** Selects the records with or without an address, and returns their number. */
@@ -161,18 +147,6 @@ final class RecordBuffer implements SortBuffer {
     return selectedCount;
   }
 
-  /** Returns the first record whose value did not fit, or {@code end}. */
-  private int addValues(RecordBatch batch, int start, int end) {
-    int index = accumulator.addValues(entries.arena, addresses, batch, start, 0, end - start);
-    // A fold that would overflow continues in another entry.
-    while (start + index < end
-        && accumulator instanceof LaneAccumulator
-        && tryAddEntry(batch, start, index)) {
-      index = accumulator.addValues(entries.arena, addresses, batch, start, index, end - start);
-    }
-    return start + index;
-  }
-
   private boolean hasKey(int address, RecordBatch batch, int recordIndex) {
     return entries.hasKey(
         address,
@@ -190,17 +164,12 @@ final class RecordBuffer implements SortBuffer {
             batch.getBytes(),
             batch.getKeyOffset(start + index),
             keyLength,
-            accumulator.getPayloadBytes());
+            ListAccumulator.PAYLOAD_BYTES);
     if (address == PageArena.NO_ADDRESS) {
       return false;
     }
-    accumulator.startEntry(
-        entryIndex,
-        entries.arena.getPage(address),
-        KeyEntries.getPayloadOffset(address, keyLength),
-        batch,
-        start + index);
-    table.putEntry(hashes[index], address);
+    ByteArrays.setInt(entries.arena.getPage(address), KeyEntries.getPayloadOffset(address, keyLength), entryIndex);
+table.putEntry(hashes[index], address);
     addresses[index] = address;
     return true;
   }

@@ -6,7 +6,7 @@ import dev.millrace.format.record.RecordSink;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.format.record.TaskContext;
 import dev.millrace.shuffle.aggregate.FoldedRecords;
-import dev.millrace.shuffle.aggregate.LaneAggregator;
+import dev.millrace.shuffle.aggregate.LaneFolder;
 import dev.millrace.shuffle.memory.TaskMemory;
 import dev.millrace.shuffle.merge.SpillSet;
 
@@ -19,7 +19,7 @@ public final class RecordCollector implements RecordSink, AutoCloseable {
   private final TaskMemory memory;
   private final SpillSet spills;
   private final Aggregates aggregates;
-  private final LaneAggregator laneAggregator;
+  private final int laneCount;
   private final RecordBuffer groups;
   private final RecordBatch encodedBatch;
   private SortBuffer buffer;
@@ -35,17 +35,16 @@ public final class RecordCollector implements RecordSink, AutoCloseable {
     this.spills = spills;
     this.aggregates = aggregates;
     this.memory = memory;
-    laneAggregator = new LaneAggregator(aggregates);
-    isFoldingLanes = laneAggregator.getLaneCount() > 0;
+    laneCount = aggregates.getLaneCount();
+isFoldingLanes = laneCount > 0;
     encodedBatch = new RecordBatch(context.getPartitionCount(), 0);
     groups = memory.getWorkspace(RecordBuffer.class, () -> new RecordBuffer(memory));
-    groups.setAggregates(isFoldingLanes ? aggregates : Aggregates.NONE);
-    buffer = groups;
+    buffer = isFoldingLanes ? new AggregateBuffer(groups, aggregates) : groups;
   }
 
   @Override
   public int getLaneCount() {
-    return laneAggregator.getLaneCount();
+    return laneCount;
   }
 
   @Override
@@ -55,7 +54,7 @@ public final class RecordCollector implements RecordSink, AutoCloseable {
         spillBuffer();
       }
       isFoldingLanes = false;
-      groups.setAggregates(Aggregates.NONE);
+      buffer = groups;
     }
     addBatch(isFoldingLanes || getLaneCount() == 0 ? batch : encodeLanes(batch));
   }
@@ -101,6 +100,8 @@ public final class RecordCollector implements RecordSink, AutoCloseable {
   /** Returns the records of {@code batch}, with all values encoded. */
   private RecordBatch encodeLanes(RecordBatch batch) {
     encodedBatch.truncate(0);
+LaneFolder folder = LaneFolder.getInstance(aggregates);
+byte[] state = new byte[laneCount * Long.BYTES];
     for (int index = 0; index < batch.getRecordCount(); index++) {
       int start = encodedBatch.getByteCount();
       int length = batch.getKeyLength(index) + batch.getValueLength(index);
@@ -108,9 +109,9 @@ public final class RecordCollector implements RecordSink, AutoCloseable {
       System.arraycopy(batch.getBytes(), batch.getKeyOffset(index), target, start, length);
       int end = start + length;
       if (batch.getValueLength(index) == 0) {
-        end =
-            laneAggregator.encodeValue(batch.getLanes(), index * getLaneCount(), encodedBatch, end);
-      }
+        folder.storeState(state, 0, batch.getLanes(), index * laneCount);
+end = folder.encodeState(state, 0, encodedBatch, end);
+}
       encodedBatch.commitRecord(start + batch.getKeyLength(index), end);
       encodedBatch.setLastPartition(batch.getPartition(index));
     }

@@ -1,0 +1,170 @@
+package dev.millrace.shuffle.aggregate;
+
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+
+import dev.millrace.format.encoding.Decoder;
+import dev.millrace.format.record.Aggregates;
+import dev.millrace.format.record.Aggregates.Column;
+import dev.millrace.format.record.Aggregates.ColumnType;
+import dev.millrace.format.record.RecordBatch;
+import java.lang.classfile.ClassBuilder;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Opcode;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.util.function.Consumer;
+
+/**
+ * Generates a {@link LaneFolder} whose methods call one of the {@link LaneOperations} for each
+ * column, at constant offsets.
+ */
+final class LaneFolderGenerator {
+  private static final ClassDesc FOLDER = ClassDesc.of(LaneFolder.class.getName());
+  private static final ClassDesc OPERATIONS = ClassDesc.of(LaneOperations.class.getName());
+  private static final MethodTypeDesc CONSTRUCTOR = describeMethod(void.class, Aggregates.class);
+  private static final Class<?>[] FOLD_PARAMETERS = {
+    byte[].class, int.class, long[].class, int.class
+  };
+  private static final MethodTypeDesc ENCODE =
+      describeMethod(int.class, byte[].class, int.class, RecordBatch.class, int.class);
+
+  private interface ColumnGenerator {
+    void addCode(CodeBuilder code, int columnIndex, Column column, int lane);
+  }
+
+  private final Aggregates aggregates;
+  private final ClassBuilder builder;
+
+  private LaneFolderGenerator(Aggregates aggregates, ClassBuilder builder) {
+    this.aggregates = aggregates;
+    this.builder = builder;
+  }
+
+  static LaneFolder generateFolder(Aggregates aggregates) {
+    byte[] classFile =
+        ClassFile.of()
+            .build(
+                ClassDesc.of(LaneFolder.class.getPackageName(), "GeneratedFolder"),
+                builder -> new LaneFolderGenerator(aggregates, builder).addMembers());
+    try {
+      return MethodHandles.lookup()
+          .defineHiddenClass(classFile, true)
+          .lookupClass()
+          .asSubclass(LaneFolder.class)
+          .getConstructor(Aggregates.class)
+          .newInstance(aggregates);
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError("cannot define the folder of " + aggregates, exception);
+    }
+  }
+
+  private void addMembers() {
+    builder.withSuperclass(FOLDER).withFlags(ClassFile.ACC_FINAL);
+    builder.withMethodBody(
+        INIT_NAME,
+        CONSTRUCTOR,
+        ClassFile.ACC_PUBLIC,
+        code -> code.aload(0).aload(1).invokespecial(FOLDER, INIT_NAME, CONSTRUCTOR).return_());
+    addMethod(
+        "storeState",
+        describeMethod(void.class, FOLD_PARAMETERS),
+        (code, _, column, lane) -> {
+          for (int index = 0; index < column.type().getLaneCount(); index++) {
+            invokeOnLanes(code, lane + index, "storeLane", void.class);
+          }
+        },
+        CodeBuilder::return_);
+    addMethod(
+        "foldColumns",
+        describeMethod(int.class, FOLD_PARAMETERS),
+        (code, columnIndex, column, lane) ->
+            invokeOnLanes(code, lane, getFoldName(column), boolean.class)
+                .ifThen(Opcode.IFEQ, failed -> failed.loadConstant(columnIndex).ireturn()),
+        code -> code.loadConstant(LaneFolder.FOLDED).ireturn());
+    addEncoder("encodeState", "Varint");
+    addEncoder("encodeTotal", "Long");
+    addMethod(
+        "tryDecode",
+        describeMethod(boolean.class, Decoder.class, long[].class),
+        (code, _, column, lane) ->
+            code.aload(1)
+                .aload(2)
+                .loadConstant(lane)
+                .invokestatic(
+                    OPERATIONS,
+                    "tryDecode" + getTypeName(column, "Varint"),
+                    describeMethod(boolean.class, Decoder.class, long[].class, int.class))
+                .ifThen(Opcode.IFEQ, failed -> failed.iconst_0().ireturn()),
+        code -> code.iconst_1().ireturn());
+  }
+
+  private void addEncoder(String name, String integerName) {
+    addMethod(
+        name,
+        ENCODE,
+        (code, _, column, lane) ->
+            loadState(code, lane)
+                .aload(3)
+                .iload(4)
+                .invokestatic(OPERATIONS, "encode" + getTypeName(column, integerName), ENCODE)
+                .istore(4),
+        code -> code.iload(4).ireturn());
+  }
+
+  private void addMethod(
+      String name, MethodTypeDesc type, ColumnGenerator generator, Consumer<CodeBuilder> ending) {
+    builder.withMethodBody(
+        name,
+        type,
+        ClassFile.ACC_PUBLIC,
+        code -> {
+          int lane = 0;
+          for (int index = 0; index < aggregates.columns().size(); index++) {
+            Column column = aggregates.columns().get(index);
+            generator.addCode(code, index, column, lane);
+            lane += column.type().getLaneCount();
+          }
+          ending.accept(code);
+        });
+  }
+
+  private static String getFoldName(Column column) {
+    String operatorName =
+        switch (column.operator()) {
+          case SUM -> "tryAdd";
+          case MIN -> "tryMinimize";
+          case MAX -> "tryMaximize";
+        };
+    // A double's lane has the order of a long.
+    return operatorName
+        + (column.type() == ColumnType.DOUBLE ? "Long" : getTypeName(column, "Long"));
+  }
+
+  private static String getTypeName(Column column, String integerName) {
+    return switch (column.type()) {
+      case INT, LONG -> integerName;
+      case DOUBLE -> "Double";
+      case INSTANT -> "Instant";
+      case DECIMAL -> "Decimal";
+      case BYTES -> throw new AssertionError(column);
+    };
+  }
+
+  private static CodeBuilder invokeOnLanes(
+      CodeBuilder code, int lane, String name, Class<?> result) {
+    loadState(code, lane).aload(3).iload(4).loadConstant(lane).iadd();
+    return code.invokestatic(OPERATIONS, name, describeMethod(result, FOLD_PARAMETERS));
+  }
+
+  /** Pushes the page and the offset of one of its state's lanes. */
+  private static CodeBuilder loadState(CodeBuilder code, int lane) {
+    return code.aload(1).iload(2).loadConstant(lane * Long.BYTES).iadd();
+  }
+
+  private static MethodTypeDesc describeMethod(Class<?> result, Class<?>... parameters) {
+    return MethodType.methodType(result, parameters).describeConstable().orElseThrow();
+  }
+}

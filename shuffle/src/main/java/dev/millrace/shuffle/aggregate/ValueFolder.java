@@ -1,0 +1,125 @@
+package dev.millrace.shuffle.aggregate;
+
+import dev.millrace.format.encoding.Decoder;
+import dev.millrace.format.encoding.RowBuffer;
+import dev.millrace.format.record.Aggregates;
+import dev.millrace.format.record.ByteArrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link ValueAggregator} with the same results, which folds in lanes and passes only what does
+ * not fit there to its superclass.
+ */
+public final class ValueFolder extends ValueAggregator {
+  private final LaneFolder folder;
+  private final Decoder decoder = new Decoder();
+  private final long[] lanes;
+  private final byte[] state;
+
+  /** The offsets in {@link #state} of the sums that must fit in an int. */
+  private final int[] intOffsets;
+
+  private boolean hasState;
+
+  /** Creates the folder of {@code aggregates}, which must have lanes. */
+  public ValueFolder(Aggregates aggregates) {
+    super(aggregates);
+    folder = LaneFolder.getInstance(aggregates);
+    lanes = new long[folder.getLaneCount()];
+    state = new byte[lanes.length * Long.BYTES];
+    IntStream.Builder offsets = IntStream.builder();
+    int offset = 0;
+    for (Aggregates.Column column : aggregates.columns()) {
+      if (column.type() == Aggregates.ColumnType.INT) {
+        offsets.add(offset);
+      }
+      offset += column.type().getLaneCount() * Long.BYTES;
+    }
+    intOffsets = offsets.build().toArray();
+  }
+
+  /** Returns the fastest aggregator of {@code aggregates}. */
+  public static ValueAggregator create(Aggregates aggregates) {
+    return aggregates.getLaneCount() == 0
+        ? new ValueAggregator(aggregates)
+        : new ValueFolder(aggregates);
+  }
+
+  @Override
+  public void addValue(byte[] bytes, int offset, int length) {
+    if (folder.tryDecode(decoder.reset(bytes, offset, length), lanes)) {
+      foldLanes();
+    } else {
+      super.addValue(bytes, offset, length);
+    }
+  }
+
+  /** Like {@link #addValue}, for a state of the {@link LaneFolder}. */
+  public void addState(byte[] page, int offset) {
+    folder.loadState(page, offset, lanes);
+    foldLanes();
+  }
+
+  @Override
+  public @Nullable Overflow findOverflow() {
+    for (int offset : intOffsets) {
+      long total = ByteArrays.getLong(state, offset);
+      if (total != (int) total) {
+        flushState();
+      }
+    }
+    return isOnlyInLanes() ? null : super.findOverflow();
+  }
+
+  @Override
+  public int finishValue() {
+    return tryTakeState() ? folder.encodeState(state, 0, result, 0) : super.finishValue();
+  }
+
+  @Override
+  public int finishTotal() {
+    return tryTakeState() ? folder.encodeTotal(state, 0, result, 0) : super.finishTotal();
+  }
+
+  @Override
+  public void finishIntegers(RowBuffer row) {
+    if (!tryTakeState()) {
+      super.finishIntegers(row);
+      return;
+    }
+    for (int offset = 0; offset < state.length; offset += Long.BYTES) {
+      row.appendLong(ByteArrays.getLong(state, offset));
+    }
+  }
+
+  private void foldLanes() {
+    if (!hasState || !folder.tryFold(state, 0, lanes, 0)) {
+      flushState();
+      folder.storeState(state, 0, lanes, 0);
+      hasState = true;
+    }
+  }
+
+  /** Returns whether {@link #state} is the whole fold, or else moves it to the superclass. */
+  private boolean isOnlyInLanes() {
+    if (!isEmpty) {
+      flushState();
+    }
+    return hasState;
+  }
+
+  private boolean tryTakeState() {
+    boolean isWhole = isOnlyInLanes();
+    hasState = false;
+    return isWhole;
+  }
+
+  private void flushState() {
+    if (hasState) {
+      hasState = false;
+      int length = folder.encodeState(state, 0, result, 0);
+      super.addValue(result.getBytes(), 0, length);
+    }
+  }
+}
