@@ -21,8 +21,8 @@ public final class Numbers {
   private Numbers() {}
 
   /**
-   * Returns a decimal that equals {@code BigDecimal.valueOf(unscaled, scale)}. That method may return
-   * a cached object, which keeps escape analysis from removing the others.
+   * Returns a decimal that equals {@code BigDecimal.valueOf(unscaled, scale)}. That method may
+   * return a cached object, which keeps escape analysis from removing the others.
    */
   public static BigDecimal createDecimal(long unscaled, int scale) {
     return scale == Integer.MIN_VALUE

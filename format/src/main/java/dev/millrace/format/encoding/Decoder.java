@@ -1,9 +1,9 @@
 package dev.millrace.format.encoding;
 
-import dev.millrace.api.internal.Numbers;
 import dev.millrace.api.Text;
 import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.Bytes;
+import dev.millrace.api.internal.Numbers;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
@@ -121,7 +121,9 @@ public final class Decoder {
         : Numbers.createDecimal(unscaled, scale);
   }
 
-  /** Reads what follows a decimal's scale, or returns {@link Encoders#NOT_COMPACT} without moving. */
+  /**
+   * Reads what follows a decimal's scale, or returns {@link Encoders#NOT_COMPACT} without moving.
+   */
   public long readCompactUnscaled() {
     // The first byte has an escape too often for a branch.
     int escapeCount = (((bytes[position] & 0xFF) ^ Encoders.ESCAPE) - 1) >>> 31;

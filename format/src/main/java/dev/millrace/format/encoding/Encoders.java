@@ -1,11 +1,11 @@
 package dev.millrace.format.encoding;
 
-import dev.millrace.format.record.ByteArrays;
-import java.math.BigInteger;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.Utf8;
+import dev.millrace.format.record.ByteArrays;
 import dev.millrace.format.record.RecordBatch;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -15,19 +15,19 @@ import org.jspecify.annotations.Nullable;
  * position}, may overwrite the batch's padding after its end, and returns that end.
  */
 public final class Encoders {
-/** Stands for an unscaled value that does not fit in a long, or that equals this one. */
-public static final long NOT_COMPACT = Long.MIN_VALUE;
-
+  /** Stands for an unscaled value that does not fit in a long, or that equals this one. */
+  public static final long NOT_COMPACT = Long.MIN_VALUE;
 
   /** A long in [-SMALL_LONG_LIMIT, SMALL_LONG_LIMIT) is the single byte {@code value + 128}. */
   static final int SMALL_LONG_LIMIT = 120;
 
   static final int MIN_SMALL_TAG = 128 - SMALL_LONG_LIMIT;
   static final int MAX_SMALL_TAG = 127 + SMALL_LONG_LIMIT;
-  /** The payload of each byte of a varint. */
-static final long VARINT_BITS = ~Bytes.HIGH_BITS;
 
-static final byte TERMINATOR = 0;
+  /** The payload of each byte of a varint. */
+  static final long VARINT_BITS = ~Bytes.HIGH_BITS;
+
+  static final byte TERMINATOR = 0;
 
   /** Bytes 0 and 1 of a terminated string are written as ESCAPE followed by the byte plus 1. */
   static final byte ESCAPE = 1;
@@ -35,7 +35,6 @@ static final byte TERMINATOR = 0;
   /** The length up to which copying whole words is faster than System.arraycopy. */
   private static final int SHORT_COPY_BYTES = 2 * Long.BYTES;
 
-  
   private static final int MAX_VARINT_BYTES = 19;
 
   private Encoders() {}

@@ -14,9 +14,9 @@ public final class Lanes {
   public static final int DOES_NOT_FIT = -1;
 
   /** The low bits of a decimal's head, which hold its scale. */
-public static final int SCALE_BITS = Byte.SIZE;
+  public static final int SCALE_BITS = Byte.SIZE;
 
-private static final int MAX_SCALE = 64;
+  private static final int MAX_SCALE = 64;
 
   private Lanes() {}
 
@@ -38,7 +38,6 @@ private static final int MAX_SCALE = 64;
     return storeLong(value.getNano(), lanes, storeLong(value.getEpochSecond(), lanes, index));
   }
 
-
   public static long toHead(long high, int scale) {
     return high << SCALE_BITS | (scale & 0xFF);
   }
@@ -52,7 +51,11 @@ private static final int MAX_SCALE = 64;
     return unscaled.bitLength() >= 2 * Long.SIZE - SCALE_BITS
         ? DOES_NOT_FIT
         : storeHalves(
-            unscaled.shiftRight(Long.SIZE).longValue(), unscaled.longValue(), value.scale(), lanes, index);
+            unscaled.shiftRight(Long.SIZE).longValue(),
+            unscaled.longValue(),
+            value.scale(),
+            lanes,
+            index);
   }
 
   private static int storeHalves(long high, long low, int scale, long[] lanes, int index) {

@@ -45,9 +45,7 @@ final class BinaryColumn extends TextColumn {
   @Override
   public String getString(int row) {
     StringCache strings = reader.dictionaryStrings;
-    return strings == null
-        ? getText(row).toString()
-        : strings.getString(reader.bytes, readRange(row));
+    return strings == null ? getText(row).toString() : strings.getString(readRange(row));
   }
 
   @Override
@@ -69,7 +67,10 @@ final class BinaryColumn extends TextColumn {
       throw createNullError();
     }
     long range = reader.values[row];
-    if (isTextField) {
+    StringCache strings = reader.dictionaryStrings;
+    if (isTextField
+        && (strings == null
+            || !getSpellings().hasNoncanonicalTypes(strings.noncanonicalTypeMask))) {
       getSpellings()
           .observeParquetString(reader.bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
     }

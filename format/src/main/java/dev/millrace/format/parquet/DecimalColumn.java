@@ -1,7 +1,7 @@
 package dev.millrace.format.parquet;
 
-import dev.millrace.api.internal.Numbers;
 import dev.millrace.api.internal.ByteRange;
+import dev.millrace.api.internal.Numbers;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import org.apache.parquet.format.Type;

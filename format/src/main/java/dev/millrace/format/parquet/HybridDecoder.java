@@ -53,7 +53,18 @@ final class HybridDecoder extends ValueDecoder {
     int width = bitWidth;
     long mask = (1L << width) - 1;
     long bit = bitPosition;
-    for (int index = start; index < end; index++, bit += width) {
+    int index = start;
+    // A word has at least 57 bits after any bit of its first byte.
+    if (width <= 14) {
+      for (; index < end - 3; index += 4, bit += 4L * width) {
+        long word = Bytes.readWord(source, (int) (bit >>> 3)) >>> (bit & 7);
+        values[index] = word & mask;
+        values[index + 1] = (word >>>= width) & mask;
+        values[index + 2] = (word >>>= width) & mask;
+        values[index + 3] = (word >>> width) & mask;
+      }
+    }
+    for (; index < end; index++, bit += width) {
       values[index] = (Bytes.readWord(source, (int) (bit >>> 3)) >>> (bit & 7)) & mask;
     }
     bitPosition = bit;

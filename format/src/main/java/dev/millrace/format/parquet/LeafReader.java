@@ -192,12 +192,16 @@ final class LeafReader {
   /** Appends {@code count} entries; returns how many of them have values. */
   private int readDefinitionLevels(int count) {
     pages.definitionLevels.decodeValues(definitionLevels, entryCount, count);
+    long[] levels = definitionLevels;
+    long maxLevel = leaf.definitionLevel;
+    long differences = 0;
     int valueCount = 0;
-    for (int index = entryCount; index < entryCount + count; index++) {
-      InvalidParquetException.check(
-          definitionLevels[index] <= leaf.definitionLevel, "a page has an invalid level");
-      valueCount += definitionLevels[index] == leaf.definitionLevel ? 1 : 0;
+    // Nulls are unpredictable, so no branch depends on them.
+    for (int index = entryCount, end = entryCount + count; index < end; index++) {
+      differences |= maxLevel - levels[index];
+      valueCount += (int) ((maxLevel - 1 - levels[index]) >>> 63);
     }
+    InvalidParquetException.check(differences >= 0, "a page has an invalid level");
     entryCount += count;
     return valueCount;
   }
@@ -209,10 +213,10 @@ final class LeafReader {
         nulls[slotCount++] = definitionLevels[entry] < leaf.definitionLevel;
       }
     }
-    for (int slot = slotCount - 1; slot >= valueCount; slot--) {
-      if (!nulls[slot]) {
-        values[slot] = values[--valueCount];
-      }
+    long[] slots = values;
+    for (int slot = slotCount - 1; valueCount > 0 && slot >= valueCount; slot--) {
+      slots[slot] = slots[valueCount - 1];
+      valueCount -= nulls[slot] ? 0 : 1;
     }
   }
 

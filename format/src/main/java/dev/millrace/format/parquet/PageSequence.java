@@ -1,6 +1,7 @@
 package dev.millrace.format.parquet;
 
 import dev.millrace.api.internal.ByteRange;
+import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.Utf8;
 import java.io.IOException;
 import org.apache.parquet.format.DataPageHeader;
@@ -49,6 +50,9 @@ final class PageSequence {
 
   /** Returns whether each of {@code count} binary values is valid UTF-8. */
   static boolean areValidUtf8(byte[] bytes, long[] ranges, int count) {
+    if (areAscii(bytes, ranges, count)) {
+      return true;
+    }
     for (int index = 0; index < count; index++) {
       if (!Utf8.isValid(
           bytes, ByteRange.getStart(ranges[index]), ByteRange.getEnd(ranges[index]))) {
@@ -56,6 +60,30 @@ final class PageSequence {
       }
     }
     return true;
+  }
+
+  /** Tests the span of all values at once. The lengths between short values are ASCII too. */
+  private static boolean areAscii(byte[] bytes, long[] ranges, int count) {
+    int start = Integer.MAX_VALUE;
+    int end = 0;
+    long valueBytes = 0;
+    for (int index = 0; index < count; index++) {
+      start = Math.min(start, ByteRange.getStart(ranges[index]));
+      end = Math.max(end, ByteRange.getEnd(ranges[index]));
+      valueBytes += ByteRange.getEnd(ranges[index]) - ByteRange.getStart(ranges[index]);
+    }
+    if (count == 0 || end - start > valueBytes + (long) count * Integer.BYTES) {
+      return false; // The values are scattered over a dictionary.
+    }
+    long bits = 0;
+    int wordCount = (end - start) / Long.BYTES;
+    for (int index = 0; index < wordCount; index++) {
+      bits |= Bytes.readWord(bytes, start + index * Long.BYTES);
+    }
+    for (int index = start + wordCount * Long.BYTES; index < end; index++) {
+      bits |= bytes[index];
+    }
+    return (bits & Bytes.HIGH_BITS) == 0;
   }
 
   /** Moves to a page with entries unless this is one. Returns false at the end of the chunk. */
@@ -91,7 +119,9 @@ final class PageSequence {
     if (!isDictionaryChecked) {
       isDictionaryChecked = true;
       dictionaryStrings =
-          areValidUtf8(dictionaryBytes, dictionary, dictionarySize) ? new StringCache() : null;
+          areValidUtf8(dictionaryBytes, dictionary, dictionarySize)
+              ? new StringCache(dictionaryBytes, dictionary, dictionarySize)
+              : null;
     }
     return dictionaryStrings;
   }

@@ -2,6 +2,8 @@ package dev.millrace.format.parquet;
 
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 
@@ -79,15 +81,26 @@ final class PlainDecoder extends ValueDecoder {
   }
 
   private void decodeLongs(int position, long[] values, int start, int count) {
-    for (int index = 0; index < count; index++) {
-      values[start + index] = Bytes.readWord(bytes, position + index * Long.BYTES);
-    }
+    ByteBuffer.wrap(bytes, position, count * Long.BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asLongBuffer()
+        .get(values, start, count);
   }
 
   private void decodeBinaries(long[] values, int start, int count) {
-    for (int index = 0; index < count; index++) {
-      int valueStart = page.takeBytes(page.readInt(Integer.BYTES));
-      values[start + index] = ByteRange.of(valueStart, page.position);
+    byte[] source = bytes;
+    int position = page.position;
+    long end = page.end;
+    for (int index = start; index < start + count; index++) {
+      // The page is padded. Each position depends on the last, so it stays in a register.
+      long length = Bytes.readWord(source, position) & 0xFFFF_FFFFL;
+      long valueEnd = position + length + Integer.BYTES;
+      if (valueEnd > end) {
+        page.takeBytes(valueEnd - page.position); // Throws.
+      }
+      values[index] = ByteRange.of(position + Integer.BYTES, (int) valueEnd);
+      position = (int) valueEnd;
     }
+    page.position = position;
   }
 }

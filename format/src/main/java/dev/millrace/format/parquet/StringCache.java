@@ -3,22 +3,57 @@ package dev.millrace.format.parquet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.api.internal.ByteRange;
+import dev.millrace.format.vector.TextSpellings;
+import org.jspecify.annotations.Nullable;
 
-/** A direct-mapped cache of the strings of one dictionary, by their ranges in its page. */
+/** What is computed once for a dictionary of valid UTF-8, instead of once for each row. */
 final class StringCache {
-  private static final int INDEX_BITS = 10;
+  /** The strings of a longer dictionary take too much memory, and seldom recur. */
+  private static final int MAX_CACHED_BYTES = 2 << 20;
 
-  private final long[] ranges = new long[1 << INDEX_BITS];
-  private final String[] strings = new String[1 << INDEX_BITS];
+  /** What {@link TextSpellings} would record for all entries together. */
+  final int noncanonicalTypeMask;
 
-  String getString(byte[] page, long range) {
-    int index = (int) ((range * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - INDEX_BITS));
-    String string = strings[index];
-    if (string == null || ranges[index] != range) {
-      int start = ByteRange.getStart(range);
-      string = new String(page, start, ByteRange.getEnd(range) - start, UTF_8);
+  private final byte[] page;
+  private final int cachedBytes;
+
+  /** No two entries start within {@code 2^indexShift} bytes, so each has an index of its own. */
+  private final int indexShift;
+
+  /** Allocated on first use, because a {@code Text} field needs none. */
+  private @Nullable String[] strings = {};
+
+  /** Takes the {@code count} entries at the ascending {@code ranges} of {@code page}. */
+  StringCache(byte[] page, long[] ranges, int count) {
+    var spellings = new TextSpellings();
+    int minDistance = Integer.MAX_VALUE;
+    int previousStart = -MAX_CACHED_BYTES;
+    for (int index = 0; index < count; index++) {
+      int start = ByteRange.getStart(ranges[index]);
+      spellings.observeParquetString(page, start, ByteRange.getEnd(ranges[index]));
+      minDistance = Math.clamp((long) start - previousStart, 1, minDistance);
+      previousStart = start;
+    }
+    this.page = page;
+    noncanonicalTypeMask = spellings.getNoncanonicalTypeMask();
+    cachedBytes = Math.clamp(previousStart, 0, MAX_CACHED_BYTES);
+    indexShift = Integer.numberOfTrailingZeros(Integer.highestOneBit(minDistance));
+  }
+
+  String getString(long range) {
+    int index = ByteRange.getStart(range) >>> indexShift;
+    String string = index < strings.length ? strings[index] : null;
+    return string != null ? string : createString(range, index);
+  }
+
+  private String createString(long range, int index) {
+    int start = ByteRange.getStart(range);
+    var string = new String(page, start, ByteRange.getEnd(range) - start, UTF_8);
+    if (strings.length == 0) {
+      strings = new String[(cachedBytes >>> indexShift) + 1];
+    }
+    if (index < strings.length) {
       strings[index] = string;
-      ranges[index] = range;
     }
     return string;
   }

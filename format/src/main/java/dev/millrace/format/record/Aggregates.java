@@ -32,7 +32,7 @@ public record Aggregates(List<Column> columns) {
     /** Seconds, then nanoseconds. */
     INSTANT(2),
     /** The low 64 bits of the unscaled value, then its head: 56 more bits above the scale. */
- DECIMAL(2),
+    DECIMAL(2),
     BYTES(0);
 
     private final int laneCount;

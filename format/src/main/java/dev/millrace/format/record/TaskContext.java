@@ -26,7 +26,7 @@ public final class TaskContext {
   private @Nullable RowShape rowShape;
   private volatile boolean cancelled;
   private volatile boolean isKeyCheck;
-private volatile boolean isReference;
+  private volatile boolean isReference;
   private volatile LongSupplier progressCounter = () -> 0;
   private volatile Supplier<Optional<String>> keyDescriber = Optional::empty;
 

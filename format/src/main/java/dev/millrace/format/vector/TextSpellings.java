@@ -60,6 +60,11 @@ public final class TextSpellings {
     return noncanonicalTypeMask;
   }
 
+  /** Returns whether texts with only these noncanonical types would record nothing new. */
+  public boolean hasNoncanonicalTypes(int typeMask) {
+    return (typeMask & ~noncanonicalTypeMask) == 0;
+  }
+
   /** Records a stored value. One day may be stored as a date or as a timestamp. */
   public void observeStoredValue(int type) {
     storedTypeMask |= type;
@@ -94,6 +99,24 @@ public final class TextSpellings {
   }
 
   private void observeText(byte[] bytes, int start, int end, int booleanTypes, int numberTypes) {
+    int length = end - start;
+    // The usual identifiers can be neither numbers nor booleans.
+    boolean isIdentifier =
+        length == UUID_LENGTH
+            ? bytes[start + 8] == '-' && bytes[start + 13] == '-'
+            : length > BOOLEAN_INITIALS.length() && bytes[start] > '9';
+    if (!isIdentifier || !hasNoncanonicalTypes(TEMPORAL_TYPES)) {
+      observeScalarText(bytes, start, end, booleanTypes, numberTypes);
+    }
+    if (length == UUID_DIGIT_COUNT
+        || (length == UUID_LENGTH + 2 && bytes[start] == '{')
+        || (length == UUID_LENGTH && hasUpperCase(bytes, start))) {
+      noncanonicalTypeMask |= UUID;
+    }
+  }
+
+  private void observeScalarText(
+      byte[] bytes, int start, int end, int booleanTypes, int numberTypes) {
     if (isNoncanonicalNumber(bytes, start, end)) {
       noncanonicalTypeMask |= numberTypes;
     }
@@ -107,11 +130,6 @@ public final class TextSpellings {
         && length <= MAX_TEMPORAL_LENGTH
         && hasNonzeroDigit(bytes, start, end)) {
       noncanonicalTypeMask |= TEMPORAL_TYPES & ~findCanonicalType(bytes, start, end);
-    }
-    if (length == UUID_DIGIT_COUNT
-        || (length == UUID_LENGTH + 2 && bytes[start] == '{')
-        || (length == UUID_LENGTH && hasUpperCase(bytes, start))) {
-      noncanonicalTypeMask |= UUID;
     }
   }
 

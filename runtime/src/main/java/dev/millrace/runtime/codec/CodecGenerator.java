@@ -66,8 +66,8 @@ public final class CodecGenerator extends ClassGenerator {
 
   private final boolean isReference;
 
-private CodecGenerator(DataType rootType, Encoding encoding, boolean isReference) {
-this.isReference = isReference;
+  private CodecGenerator(DataType rootType, Encoding encoding, boolean isReference) {
+    this.isReference = isReference;
     this.rootType = rootType;
     this.columns = rootType.getColumns();
     this.encoding = encoding;
@@ -83,7 +83,8 @@ this.isReference = isReference;
   }
 
   private static Codec defineCodec(DataType type, Encoding encoding) {
-    return new CodecGenerator(type, encoding, false).createInstance("GeneratedCodec", Codec.class); }
+    return new CodecGenerator(type, encoding, false).createInstance("GeneratedCodec", Codec.class);
+  }
 
   /** Generates a codec that writes the same bytes without {@link DirectEncoders}. */
   public static Codec generateReferenceCodec(DataType type, Encoding encoding) {
@@ -177,7 +178,8 @@ this.isReference = isReference;
       case FLOAT, DOUBLE -> invokeLanes(code, "storeDouble", double.class);
       case INSTANT -> invokeLanes(code, "storeInstant", Instant.class);
       case DECIMAL -> {
-        splitDecimal(code,
+        splitDecimal(
+            code,
             () -> invokeLanes(code, "storeCompactDecimal", long.class, int.class),
             () -> invokeLanes(code, "storeDecimal", BigDecimal.class));
         code.iload(POSITION_SLOT).loadConstant(Lanes.DOES_NOT_FIT);
@@ -212,7 +214,8 @@ this.isReference = isReference;
     } else if (isReference) {
       invokeEncoder(code, "writeDecimal", BigDecimal.class);
     } else {
-      splitDecimal(code,
+      splitDecimal(
+          code,
           () -> invokeEncoder(code, "writeCompactDecimal", long.class, int.class),
           () -> invokeEncoder(code, "writeDecimal", BigDecimal.class));
     }
@@ -233,7 +236,12 @@ this.isReference = isReference;
         code.dup().arraylength().iconst_0().swap();
         invokeEncoder(code, prefix + "Bytes", byte[].class, int.class, int.class);
       }
-      case STRING -> invokeEncoder(code, isReference ? Encoders.class : DirectEncoders.class, prefix + "String", String.class);
+      case STRING ->
+          invokeEncoder(
+              code,
+              isReference ? Encoders.class : DirectEncoders.class,
+              prefix + "String",
+              String.class);
       case INT, LONG, BOOLEAN, ENUM, DATE ->
           invokeEncoder(
               code, encoding == Encoding.AGGREGATE ? "writeVarint" : "writeLong", long.class);
@@ -359,7 +367,8 @@ this.isReference = isReference;
     invokeEncoder(code, Encoders.class, name, valueClasses);
   }
 
-  private static void invokeEncoder(CodeBuilder code, Class<?> owner, String name, Class<?>... valueClasses) {
+  private static void invokeEncoder(
+      CodeBuilder code, Class<?> owner, String name, Class<?>... valueClasses) {
     MethodTypeDesc method =
         describeMethod(int.class, valueClasses)
             .insertParameterTypes(
@@ -369,13 +378,15 @@ this.isReference = isReference;
   }
 
   private static void invokeLanes(CodeBuilder code, String name, Class<?>... valueClasses) {
-    MethodTypeDesc method = describeMethod(int.class, valueClasses)
-            .insertParameterTypes(valueClasses.length, describeClass(long[].class), describeClass(int.class));
+    MethodTypeDesc method =
+        describeMethod(int.class, valueClasses)
+            .insertParameterTypes(
+                valueClasses.length, describeClass(long[].class), describeClass(int.class));
     code.aload(TARGET_SLOT).iload(POSITION_SLOT);
     code.invokestatic(describeClass(Lanes.class), name, method).istore(POSITION_SLOT);
   }
 
-private static void invokeVirtual(
+  private static void invokeVirtual(
       CodeBuilder code, Class<?> owner, String name, Class<?> result, Class<?>... parameters) {
     code.invoke(
         owner.isInterface() ? Opcode.INVOKEINTERFACE : Opcode.INVOKEVIRTUAL,

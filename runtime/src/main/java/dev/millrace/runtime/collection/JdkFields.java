@@ -5,8 +5,9 @@ import java.lang.reflect.Method;
 import java.util.List;
 
 /**
- * Opens {@code java.lang}, {@code java.math} and {@code java.util} to the engine alone. {@code --add-opens} would open
- * them to jobs too, and libraries that use reflection would behave unlike in plain Java.
+ * Opens {@code java.lang}, {@code java.math} and {@code java.util} to the engine alone. {@code
+ * --add-opens} would open them to jobs too, and libraries that use reflection would behave unlike
+ * in plain Java.
  */
 public final class JdkFields {
   /** The JVM option without which no field is accessible, as in a unit test that omits it. */

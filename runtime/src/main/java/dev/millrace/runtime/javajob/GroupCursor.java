@@ -1,6 +1,5 @@
 package dev.millrace.runtime.javajob;
 
-import dev.millrace.shuffle.aggregate.ValueFolder;
 import dev.millrace.format.encoding.ColumnFormatter;
 import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.encoding.Decoder;
@@ -11,6 +10,7 @@ import dev.millrace.format.record.Aggregates;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.format.record.TaskFailure;
 import dev.millrace.shuffle.aggregate.ValueAggregator;
+import dev.millrace.shuffle.aggregate.ValueFolder;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
@@ -54,7 +54,12 @@ final class GroupCursor {
     guard.context.setKeyDescriber(() -> peekKey(code.createKeyFormatter()));
     this.valueColumns = code.jobClass.valueType().getColumns();
     Aggregates aggregates = code.jobClass.aggregates();
-    this.aggregator = aggregates.isEmpty() ? null : guard.context.isReference() ? new ValueAggregator(aggregates) : ValueFolder.create(aggregates);
+    this.aggregator =
+        aggregates.isEmpty()
+            ? null
+            : guard.context.isReference()
+                ? new ValueAggregator(aggregates)
+                : ValueFolder.create(aggregates);
   }
 
   boolean nextGroup() {

@@ -1,6 +1,7 @@
 package dev.millrace.runtime.javajob;
 
 import dev.millrace.format.encoding.ColumnFormatter;
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.encoding.Encoding;
 import dev.millrace.runtime.codec.Codec;
 import dev.millrace.runtime.codec.CodecGenerator;
@@ -21,9 +22,7 @@ final class JobCode {
   final Codec keyCodec;
   final Codec valueCodec;
 
-  /** Encodes the values that a map emits for a reducer. */
-  final Codec shuffleCodec;
-
+  private final Map<Encoding, Codec> referenceCodecs = new ConcurrentHashMap<>();
   final Map<Class<?>, Codec> outputCodecs = new ConcurrentHashMap<>();
   final ClassCopy<Runnable> mapLoop = new ClassCopy<>(Runnable.class, MapLoop.class);
   final ClassCopy<Runnable> combineLoop = new ClassCopy<>(Runnable.class, CombineLoop.class);
@@ -35,12 +34,17 @@ final class JobCode {
     this.jobClass = jobClass;
     this.mayRetainViews = mayRetainViews;
     this.stageCode = new StageCode(jobClass, mayRetainViews);
-    this.keyCodec = CodecGenerator.generateCodec(jobClass.keyType(), Encoding.KEY);
-    this.valueCodec = CodecGenerator.generateCodec(jobClass.valueType(), Encoding.VALUE);
-    this.shuffleCodec =
-        jobClass.aggregates().isEmpty()
-            ? valueCodec
-            : CodecGenerator.generateCodec(jobClass.valueType(), Encoding.AGGREGATE);
+    this.keyCodec = stageCode.getCodec(jobClass.keyType(), Encoding.KEY);
+    this.valueCodec = stageCode.getCodec(jobClass.valueType(), Encoding.VALUE);
+  }
+
+  /** Returns the codec of the keys that a map emits, or for another encoding that of its values. */
+  Codec getEmitCodec(Encoding encoding, boolean isReference) {
+    DataType type = encoding == Encoding.KEY ? jobClass.keyType() : jobClass.valueType();
+    return isReference
+        ? referenceCodecs.computeIfAbsent(
+            encoding, _ -> CodecGenerator.generateReferenceCodec(type, encoding))
+        : stageCode.getCodec(type, encoding);
   }
 
   ColumnFormatter createKeyFormatter() {

@@ -4,6 +4,7 @@ import dev.millrace.api.Counter;
 import dev.millrace.api.Emitter;
 import dev.millrace.api.Line;
 import dev.millrace.api.Mapper;
+import dev.millrace.format.encoding.Encoding;
 import dev.millrace.format.record.InputSource;
 import dev.millrace.format.record.InputTally;
 import dev.millrace.format.record.InputTally.SkipReason;
@@ -62,9 +63,13 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
     this.results = sourceStage == null ? null : stageCode.createRows(isRightSource, sourceStage);
     this.scanner = new LineScanner(!instance.code.mayRetainViews);
     this.sink = sink;
-    this.keyCodec = instance.code.keyCodec;
-    this.valueCodec =
-        context.getPartitionCount() == 0 ? instance.code.valueCodec : instance.code.shuffleCodec;
+    JobCode code = instance.code;
+    Encoding valueEncoding =
+        context.getPartitionCount() == 0 || code.jobClass.aggregates().isEmpty()
+            ? Encoding.VALUE
+            : Encoding.AGGREGATE;
+    this.keyCodec = code.getEmitCodec(Encoding.KEY, context.isReference());
+    this.valueCodec = code.getEmitCodec(valueEncoding, context.isReference());
     this.laneCount = sink.getLaneCount();
     this.partitioner = KeyPartitioner.createIfNeeded(instance);
     this.batch = new RecordBatch(context.getPartitionCount(), laneCount);

@@ -223,7 +223,7 @@ public final class SequentialRunner implements Closeable {
     var context =
         new TaskContext(
             taskIndex, reducerCount, taskDirectory, maxBadRecords - badRecordCount, badRecords);
-context.markReference();
+    context.markReference();
     if (storage != null) {
       context.setStage(new StageSettings(settings), storage);
     }

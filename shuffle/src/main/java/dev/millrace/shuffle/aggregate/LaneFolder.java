@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Folds values in their fixed-width form ({@link Aggregates.ColumnType}) into a state, which has the
- * same lanes in a byte array. {@link LaneFolderGenerator} generates a subclass for each list of
+ * Folds values in their fixed-width form ({@link Aggregates.ColumnType}) into a state, which has
+ * the same lanes in a byte array. {@link LaneFolderGenerator} generates a subclass for each list of
  * aggregates. What does not fit in lanes is left to {@link ValueAggregator}. Thread-safe.
  */
 public abstract class LaneFolder {

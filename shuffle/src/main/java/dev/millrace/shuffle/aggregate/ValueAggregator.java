@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Folds values of the encoding {@link Encoding#AGGREGATE} into one. An integer sum has 128 bits,
- * which 2^64 addends cannot overflow. This is the reference code, which a sequential run uses alone.
+ * which 2^64 addends cannot overflow. This is the reference code, which a sequential run uses
+ * alone.
  */
 public sealed class ValueAggregator permits ValueFolder {
   /** Aligning two decimals takes time and memory in proportion to the difference of scales. */

@@ -1,7 +1,7 @@
 package dev.millrace.shuffle.sort;
 
-import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.ByteArrays;
+import dev.millrace.format.record.RecordBatch;
 import java.util.Arrays;
 
 /**

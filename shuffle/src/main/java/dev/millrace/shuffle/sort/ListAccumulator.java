@@ -14,8 +14,8 @@ import java.util.Arrays;
  * other handle is negative and holds the length above an address in the arena.
  */
 final class ListAccumulator {
-/** An entry's payload is its index. */
-static final int PAYLOAD_BYTES = Integer.BYTES;
+  /** An entry's payload is its index. */
+  static final int PAYLOAD_BYTES = Integer.BYTES;
 
   private static final int MAX_INLINE_BYTES = 7;
   private static final int INLINE_LENGTH_SHIFT = MAX_INLINE_BYTES * Byte.SIZE;

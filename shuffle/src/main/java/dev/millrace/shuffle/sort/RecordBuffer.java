@@ -1,7 +1,6 @@
 package dev.millrace.shuffle.sort;
 
 import dev.millrace.format.record.ByteArrays;
-import dev.millrace.format.record.Aggregates;
 import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.shuffle.memory.TaskMemory;
@@ -35,9 +34,10 @@ final class RecordBuffer implements SortBuffer {
   /** The chunk's indexes that {@link #selectRecords} selected. */
   private final int[] selection = new int[CHUNK_RECORD_COUNT];
 
-  final KeyEntries entries; final KeyTable table; final KeySorter sorter;
+  final KeyEntries entries;
+  final KeyTable table;
+  final KeySorter sorter;
   private final ListAccumulator lists;
-  
 
   @SuppressWarnings("unused") // Written so that the JIT compiler keeps the prefetching loads.
   private int prefetchedSum;
@@ -49,7 +49,6 @@ final class RecordBuffer implements SortBuffer {
     table = new KeyTable(maxEntryCount);
     sorter = new KeySorter(entries);
     lists = new ListAccumulator(memory, (int) (memory.getBudgetBytes() / BUDGET_BYTES_PER_VALUE));
-    
   }
 
   @Override
@@ -58,7 +57,7 @@ final class RecordBuffer implements SortBuffer {
     while (index < batch.getRecordCount()) {
       int end = findChunkEnd(batch, index);
       int resolvedCount = resolveKeys(batch, index, end) - index;
-index += lists.addValues(entries.arena, addresses, batch, index, resolvedCount);
+      index += lists.addValues(entries.arena, addresses, batch, index, resolvedCount);
       if (index < end) {
         break;
       }
@@ -168,8 +167,11 @@ index += lists.addValues(entries.arena, addresses, batch, index, resolvedCount);
     if (address == PageArena.NO_ADDRESS) {
       return false;
     }
-    ByteArrays.setInt(entries.arena.getPage(address), KeyEntries.getPayloadOffset(address, keyLength), entryIndex);
-table.putEntry(hashes[index], address);
+    ByteArrays.setInt(
+        entries.arena.getPage(address),
+        KeyEntries.getPayloadOffset(address, keyLength),
+        entryIndex);
+    table.putEntry(hashes[index], address);
     addresses[index] = address;
     return true;
   }

@@ -36,7 +36,7 @@ public final class RecordCollector implements RecordSink, AutoCloseable {
     this.aggregates = aggregates;
     this.memory = memory;
     laneCount = aggregates.getLaneCount();
-isFoldingLanes = laneCount > 0;
+    isFoldingLanes = laneCount > 0;
     encodedBatch = new RecordBatch(context.getPartitionCount(), 0);
     groups = memory.getWorkspace(RecordBuffer.class, () -> new RecordBuffer(memory));
     buffer = isFoldingLanes ? new AggregateBuffer(groups, aggregates) : groups;
@@ -100,8 +100,8 @@ isFoldingLanes = laneCount > 0;
   /** Returns the records of {@code batch}, with all values encoded. */
   private RecordBatch encodeLanes(RecordBatch batch) {
     encodedBatch.truncate(0);
-LaneFolder folder = LaneFolder.getInstance(aggregates);
-byte[] state = new byte[laneCount * Long.BYTES];
+    LaneFolder folder = LaneFolder.getInstance(aggregates);
+    byte[] state = new byte[laneCount * Long.BYTES];
     for (int index = 0; index < batch.getRecordCount(); index++) {
       int start = encodedBatch.getByteCount();
       int length = batch.getKeyLength(index) + batch.getValueLength(index);
@@ -110,8 +110,8 @@ byte[] state = new byte[laneCount * Long.BYTES];
       int end = start + length;
       if (batch.getValueLength(index) == 0) {
         folder.storeState(state, 0, batch.getLanes(), index * laneCount);
-end = folder.encodeState(state, 0, encodedBatch, end);
-}
+        end = folder.encodeState(state, 0, encodedBatch, end);
+      }
       encodedBatch.commitRecord(start + batch.getKeyLength(index), end);
       encodedBatch.setLastPartition(batch.getPartition(index));
     }
