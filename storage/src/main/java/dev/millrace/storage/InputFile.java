@@ -38,14 +38,16 @@ public record InputFile(
     FileStatus status =
         findStatus(storage, path)
             .orElseThrow(() -> new InputChangedException(path, "it no longer exists"));
-    if (!status.fileId().equals(fileId)) {
+    // A table's metadata has only the length of a file, which is never replaced.
+    boolean hasVersion = !fileId.isEmpty() || modificationTimeNanos != 0;
+    if (hasVersion && !status.fileId().equals(fileId)) {
       throw new InputChangedException(path, "another file replaced it");
     }
     if (status.length() != length) {
       throw new InputChangedException(
           path, "its length was " + length + " bytes and is now " + status.length());
     }
-    if (status.modificationTimeNanos() != modificationTimeNanos) {
+    if (hasVersion && status.modificationTimeNanos() != modificationTimeNanos) {
       throw new InputChangedException(
           path,
           "its modification time is now "

@@ -51,6 +51,14 @@ public interface ObjectStore extends AutoCloseable {
     return ranges -> new SequentialRangeStream(this, file.path(), ranges);
   }
 
+  /**
+   * Hints that one stream will soon read all of {@code file}. The caller runs the result
+   * afterwards, which frees what was not read.
+   */
+  default Runnable prefetchFile(InputFile file) throws StorageException {
+    return () -> {};
+  }
+
   /** Returns the content of a small file. */
   default byte[] readFile(StoragePath file) throws StorageException {
     try (InputStream input = openFile(file, 0)) {
@@ -119,6 +127,11 @@ public interface ObjectStore extends AutoCloseable {
 
   /** Deletes a file or a directory tree if it exists. Not atomic, and follows no symbolic link. */
   void deleteRecursively(StoragePath path) throws StorageException;
+
+  /** Like {@link #deleteRecursively}, for a path that is known to be no directory. */
+  default void deleteFile(StoragePath file) throws StorageException {
+    deleteRecursively(file);
+  }
 
   /** Applies to the files that any thread opens or creates from now on. */
   default void setHostPreferences(HostPreferences preferences) {}

@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class LogReader {
   private static final Logger LOG = LoggerFactory.getLogger(LogReader.class);
   private static final int PREFETCH_BATCH_COUNT = 32;
+  private static final int MAX_PROBE_COUNT = 8;
 
   /**
    * A file of the log.
@@ -74,7 +75,12 @@ public final class LogReader {
    */
   public boolean readAvailable() throws StorageException {
     boolean found = false;
+    int probeCount = 0;
     while (position.getIndex() <= lastListedIndex || store.hasBatch(toBatchId(position))) {
+      // Batch by batch, a reader of a slow store would never catch up with a busy leader.
+      if (position.getIndex() > lastListedIndex && ++probeCount % MAX_PROBE_COUNT == 0) {
+        lastListedIndex = store.findLastIndex(toBatchId(position));
+      }
       LogPosition first = position;
       StoredBatch[] batches =
           new StoredBatch

@@ -28,6 +28,7 @@ final class ChunkReader {
 
   private final PinnedFile file;
   private final PageDecompressor decompressor;
+  private final boolean readsAhead;
   private final CRC32 checksum = new CRC32();
   private CompressionCodec codec = CompressionCodec.UNCOMPRESSED;
   private byte[] window = {};
@@ -36,7 +37,14 @@ final class ChunkReader {
   private int limit;
   private FileRange unread = new FileRange(0, 0);
 
-  ChunkReader(PinnedFile file, PageDecompressor decompressor) {
+  /** The start of {@link #unread}, which storage may be reading ahead. */
+  private @Nullable InputStream nextWindow;
+
+  private int nextWindowBytes;
+
+  /** With {@code readsAhead}, storage holds a second window, which hides a request's latency. */
+  ChunkReader(PinnedFile file, PageDecompressor decompressor, boolean readsAhead) {
+    this.readsAhead = readsAhead;
     this.file = file;
     this.decompressor = decompressor;
   }
@@ -62,7 +70,15 @@ final class ChunkReader {
     unread = chunk;
     int length = (int) getFirstWindow(chunk, windowBytes).length();
     window = ensureCapacity(window, length);
+    close();
     appendBytes(shared, length);
+    prefetchWindow();
+  }
+
+  void close() throws IOException {
+    try (InputStream _ = nextWindow) {
+      nextWindow = null;
+    }
   }
 
   /** Returns the next page's header, or null at the end of the chunk. */
@@ -133,20 +149,33 @@ final class ChunkReader {
   }
 
   private void fillWindow(int minLength) throws IOException {
-    int bufferedBytes = limit - position;
-    if (bufferedBytes >= minLength) {
-      return;
+    while (limit - position < minLength && unread.length() > 0) {
+      int bufferedBytes = limit - position;
+      InputStream input = nextWindow;
+      if (input == null) {
+        input = openWindow(Math.max(minLength, windowBytes) - bufferedBytes);
+      }
+      byte[] previous = window;
+      window = ensureCapacity(window, bufferedBytes + nextWindowBytes);
+      System.arraycopy(previous, position, window, 0, bufferedBytes);
+      position = 0;
+      limit = bufferedBytes;
+      appendBytes(input, nextWindowBytes);
+      close();
+      prefetchWindow();
     }
-    int length = (int) Math.min(Math.max(minLength, windowBytes), getRemainingBytes());
-    byte[] previous = window;
-    window = ensureCapacity(window, length);
-    System.arraycopy(previous, position, window, 0, bufferedBytes);
-    position = 0;
-    limit = bufferedBytes;
-    var range = new FileRange(unread.offset(), length - bufferedBytes);
-    try (InputStream input = file.openRanges(List.of(range))) {
-      appendBytes(input, length - bufferedBytes);
+  }
+
+  private void prefetchWindow() throws IOException {
+    if (readsAhead && unread.length() > 0) {
+      openWindow(windowBytes);
     }
+  }
+
+  private InputStream openWindow(int maxLength) throws IOException {
+    nextWindowBytes = (int) Math.min(maxLength, unread.length());
+    nextWindow = file.openRanges(List.of(new FileRange(unread.offset(), nextWindowBytes)));
+    return nextWindow;
   }
 
   private void appendBytes(InputStream input, int length) throws IOException {

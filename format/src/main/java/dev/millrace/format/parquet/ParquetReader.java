@@ -74,7 +74,9 @@ public final class ParquetReader implements RangeSource<RowBatch> {
             NullDirectory.forParquet(metadata.getCreated_by()),
             leaf ->
                 new LeafReader(
-                    leaf, new ChunkReader(file, decompressor), !projection.mayRetainViews()));
+                    leaf,
+                    new ChunkReader(file, decompressor, path.isS3()),
+                    !projection.mayRetainViews()));
     // A writer that had no rows may not have known the columns.
     boolean hasRows = metadata.getRow_groups().stream().anyMatch(group -> group.getNum_rows() != 0);
     batch =
@@ -110,6 +112,9 @@ public final class ParquetReader implements RangeSource<RowBatch> {
   public void close() throws IOException {
     try (decompressor) {
       firstWindows.close();
+      for (LeafReader leaf : leaves) {
+        leaf.getChunkReader().close();
+      }
     }
   }
 

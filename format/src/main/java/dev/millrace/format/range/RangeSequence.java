@@ -10,6 +10,7 @@ import dev.millrace.table.manifest.InputSplit;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,7 @@ public final class RangeSequence<T> implements AutoCloseable {
   private final ObjectStore storage;
   private final List<InputSplit.Range> ranges;
   private final Executor lastCheckExecutor;
-  private final Opener<T> opener;
+  private final RangePrefetcher<T> opener;
   private int rangeIndex;
   private @Nullable RangeSource<T> rangeReader;
   private long finishedRangeBytes;
@@ -36,13 +37,25 @@ public final class RangeSequence<T> implements AutoCloseable {
   /**
    * Creates a sequence that passes the last check of a remote file to {@code lastCheckExecutor}.
    * The caller must see that check succeed before it reports a result.
+   *
+   * @param opensOnAnyThread selects the ranges for which {@code opener} has no side effect
    */
   public RangeSequence(
-      ObjectStore storage, InputSplit split, Executor lastCheckExecutor, Opener<T> opener) {
+      ObjectStore storage,
+      InputSplit split,
+      Executor lastCheckExecutor,
+      Opener<T> opener,
+      Predicate<InputSplit.Range> opensOnAnyThread) {
     this.storage = storage;
     this.ranges = split.ranges();
     this.lastCheckExecutor = lastCheckExecutor;
-    this.opener = opener;
+    this.opener = new RangePrefetcher<>(storage, ranges, opener, opensOnAnyThread);
+  }
+
+  /** Creates a sequence that opens each range on the caller's thread. */
+  public RangeSequence(
+      ObjectStore storage, InputSplit split, Executor lastCheckExecutor, Opener<T> opener) {
+    this(storage, split, lastCheckExecutor, opener, _ -> false);
   }
 
   /** Returns the next records, or null at the end of the split. */
@@ -78,6 +91,11 @@ public final class RangeSequence<T> implements AutoCloseable {
 
   @Override
   public void close() {
+    opener.close();
+    closeReader();
+  }
+
+  private void closeReader() {
     try (RangeSource<T> _ = rangeReader) {
       rangeReader = null;
     } catch (IOException e) {
@@ -98,8 +116,10 @@ public final class RangeSequence<T> implements AutoCloseable {
     processedBytes = finishedRangeBytes + reader.getProcessedBytes();
     if (records == null) {
       finishedRangeBytes = processedBytes;
-      close();
-      if (rangeIndex == ranges.size() - 1 && !range.file().path().isLocal()) {
+      closeReader();
+      if (range.file().path().isS3()) {
+        return null; // Every request had the pinned version as its condition.
+      } else if (rangeIndex == ranges.size() - 1 && !range.file().path().isLocal()) {
         lastCheckExecutor.execute(() -> verifyAfterReading(range.file()));
       } else {
         verifyAfterReading(range.file());
@@ -121,7 +141,7 @@ public final class RangeSequence<T> implements AutoCloseable {
     InputFile file = range.file();
     try {
       if (range.length() > 0) {
-        return opener.openRange(range);
+        return opener.openRange(rangeIndex);
       }
       file.verifyUnchanged(storage);
       if (file.length() == 0 && file.getCompression() != Compression.NONE) {

@@ -84,7 +84,13 @@ public final class SplitInput implements InputSource, AutoCloseable {
       split.ranges().forEach(range -> checkNotEmptyParquet(range.file()));
       sequence =
           new RangeSequence<>(
-              storage, split, lastCheckExecutor, range -> openRange(range, projection));
+              storage,
+              split,
+              lastCheckExecutor,
+              range -> openRange(range, projection),
+              range ->
+                  InputFormat.findNamedFormat(range.file(), settings).orElse(null)
+                      == InputFormat.PARQUET);
       batches = sequence;
       evidence = new ColumnEvidence(projection.fields(), settings, tally);
     }
@@ -107,7 +113,11 @@ public final class SplitInput implements InputSource, AutoCloseable {
     if (sequence == null) {
       sequence =
           new RangeSequence<>(
-              storage, split, lastCheckExecutor, range -> new ResultReader(storage, range));
+              storage,
+              split,
+              lastCheckExecutor,
+              range -> new ResultReader(storage, range),
+              _ -> true);
       results = sequence;
     }
     return sequence.readNext();

@@ -36,6 +36,8 @@ public interface LogStore {
    */
   void createIfAbsent(BatchId start, byte[] firstBatch, byte[] origin) throws StorageException;
 
+  boolean hasLog() throws StorageException;
+
   /** Reports an outage if a log that existed earlier is absent. */
   void requireExistingLog() throws StorageException;
 

@@ -140,6 +140,21 @@ public final class RoutingStorage implements FileSystem {
   }
 
   @Override
+  public Runnable prefetchFile(InputFile file) throws StorageException {
+    return selectStore(file.path()).prefetchFile(file);
+  }
+
+  @Override
+  public byte[] readFile(StoragePath file) throws StorageException {
+    return selectStore(file).readFile(file);
+  }
+
+  @Override
+  public void deleteFile(StoragePath file) throws StorageException {
+    selectStore(file).deleteFile(file);
+  }
+
+  @Override
   public StorageOutput createFile(StoragePath file) throws StorageException {
     return selectStore(file).createFile(file);
   }

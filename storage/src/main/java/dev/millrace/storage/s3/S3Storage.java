@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -45,6 +46,7 @@ public final class S3Storage implements ObjectStore {
   final HedgePolicy smallWrites = new HedgePolicy();
   final HedgePolicy largeWrites = new HedgePolicy();
   private final HedgePolicy listings = new HedgePolicy();
+  private final Map<InputFile, S3RangeStream> prefetchedStreams = new ConcurrentHashMap<>();
   private volatile TransferMeter meter = new TransferMeter();
 
   private S3Storage(S3Client client) {
@@ -57,19 +59,22 @@ public final class S3Storage implements ObjectStore {
 
   @Override
   public Optional<FileStatus> findStatus(StoragePath path) throws StorageException {
-    Optional<FileStatus> file =
-        path.isRoot()
-            ? Optional.empty()
-            : findObject(path)
-                .map(
-                    head ->
-                        describeFile(path, head.eTag(), head.contentLength(), head.lastModified()));
-    // Some tools mark a directory with an empty object of its name.
-    if (file.isPresent() && file.get().length() > 0) {
-      return file;
+    Optional<FileStatus> file;
+    try {
+      file =
+          (path.isRoot() ? Optional.<HeadObjectResponse>empty() : findObject(path))
+              .map(
+                  head ->
+                      describeFile(path, head.eTag(), head.contentLength(), head.lastModified()));
+    } catch (StorageException e) {
+      // A policy for PREFIX/* does not cover the key PREFIX.
+      if (e.isPermissionDenied() && isDirectory(path)) {
+        return Optional.of(describeDirectory(path));
+      }
+      throw e;
     }
-    ListObjectsV2Response page = listPage(path, createListing(path).delimiter("/").maxKeys(1));
-    return path.isRoot() || !page.contents().isEmpty() || !page.commonPrefixes().isEmpty()
+    // Some tools mark a directory with an empty object of its name.
+    return (file.isEmpty() || file.get().length() == 0) && isDirectory(path)
         ? Optional.of(describeDirectory(path))
         : file;
   }
@@ -120,7 +125,19 @@ public final class S3Storage implements ObjectStore {
   @Override
   public PinnedFile openPinnedFile(InputFile file) {
     var object = new PinnedObject(this, file, meter);
-    return ranges -> new S3RangeStream(object, ranges);
+    return ranges -> {
+      S3RangeStream prefetched =
+          ranges.equals(listWholeRange(file)) ? prefetchedStreams.remove(file) : null;
+      return prefetched != null ? prefetched : new S3RangeStream(object, ranges);
+    };
+  }
+
+  @Override
+  public Runnable prefetchFile(InputFile file) {
+    prefetchedStreams.computeIfAbsent(
+        file, _ -> new S3RangeStream(new PinnedObject(this, file, meter), listWholeRange(file)));
+    return () ->
+        Optional.ofNullable(prefetchedStreams.remove(file)).ifPresent(S3RangeStream::close);
   }
 
   @Override
@@ -196,6 +213,11 @@ public final class S3Storage implements ObjectStore {
   }
 
   @Override
+  public void deleteFile(StoragePath file) throws StorageException {
+    deleteObject(file, getKey(file));
+  }
+
+  @Override
   public void setTransferMeter(TransferMeter meter) {
     this.meter = meter;
   }
@@ -217,12 +239,24 @@ public final class S3Storage implements ObjectStore {
     }
   }
 
+  private static List<FileRange> listWholeRange(InputFile file) {
+    return List.of(new FileRange(0, file.length()));
+  }
+
   static String getKey(StoragePath path) {
     return path.path().substring(1);
   }
 
   static String unquote(@Nullable String entityTag) {
     return entityTag == null ? "" : entityTag.replace("\"", "");
+  }
+
+  private boolean isDirectory(StoragePath path) throws StorageException {
+    ListObjectsV2Response page = listPage(path, createListing(path).delimiter("/").maxKeys(1));
+    return path.isRoot()
+        || !page.contents().isEmpty()
+        || !page.commonPrefixes().isEmpty()
+        || Boolean.TRUE.equals(page.isTruncated());
   }
 
   private void deleteObject(StoragePath path, String key) throws StorageException {

@@ -41,6 +41,11 @@ public final class OutputPathChecker {
    */
   public static StoragePath resolveOutput(FileSystem storage, StoragePath output)
       throws StorageException {
+    if (output.isS3()) {
+      throw new StorageException(
+          "Output %s is a plain S3 prefix, where readers could see a part of the result. Write to a table instead, with --output iceberg:NAMESPACE.TABLE"
+              .formatted(output));
+    }
     return output.isLocal()
             && storage
                 .findStatus(output)

@@ -250,6 +250,11 @@ public final class TableFormats {
               }
             } catch (DisabledMountException _) {
               // The input was listed, so this ancestor is above its mount point.
+            } catch (StorageException e) {
+              // A policy often grants one prefix, and whoever may read a table may read its log.
+              if (!path.isS3() || !e.isPermissionDenied()) {
+                throw e;
+              }
             }
           });
     }

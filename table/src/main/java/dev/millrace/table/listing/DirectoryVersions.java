@@ -1,7 +1,9 @@
 package dev.millrace.table.listing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.millrace.protocol.security.Digests;
 import dev.millrace.storage.ConcurrentCalls;
 import dev.millrace.storage.Federation;
 import dev.millrace.storage.FileStatus;
@@ -9,10 +11,12 @@ import dev.millrace.storage.FileSystem;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,7 +41,8 @@ final class DirectoryVersions {
   private static final int MIN_SIBLING_COUNT = 64;
 
   /**
-   * A directory's inode and times, in each name service that has it.
+   * A directory's inode and times, in each name service that has it. A prefix on S3 has neither, so
+   * its version is a digest of its listing.
    *
    * @param settledAtNanos the {@link System#nanoTime} from which any change alters {@code value}
    */
@@ -83,9 +88,19 @@ final class DirectoryVersions {
     return version.equals(versionsByPath.get(version.directory()));
   }
 
+  /**
+   * Returns the version of a prefix that has {@code entries}, and spares {@link #getVersion} a
+   * call.
+   */
+  Version addListing(StoragePath prefix, List<FileStatus> entries) {
+    Version listed = digestListing(prefix, entries);
+    Version known = versionsByPath.computeIfAbsent(prefix, _ -> listed);
+    return known.value().equals(listed.value()) ? known : listed;
+  }
+
   /** Spares {@link #getVersion} a call. A Router lists a mount point with a time of its own. */
   void addStatus(FileStatus status) throws StorageException {
-    if (status.isDirectory() && !getFederation(status.path()).isRouter()) {
+    if (status.isDirectory() && !status.path().isS3() && !getFederation(status.path()).isRouter()) {
       versionsByPath.putIfAbsent(status.path(), createVersion(status));
     }
   }
@@ -138,6 +153,9 @@ final class DirectoryVersions {
   }
 
   private Version observeVersion(StoragePath directory) throws StorageException {
+    if (directory.isS3()) {
+      return digestListing(directory, storage.listDirectory(directory));
+    }
     var value = new StringJoiner(", ");
     long settledAtNanos = System.nanoTime();
     for (StoragePath source : getFederation(directory).findTimeSources(directory)) {
@@ -151,6 +169,12 @@ final class DirectoryVersions {
       settledAtNanos += Math.max(0, version.settledAtNanos() - settledAtNanos);
     }
     return new Version(directory, value.toString(), settledAtNanos);
+  }
+
+  private static Version digestListing(StoragePath prefix, List<FileStatus> entries) {
+    MessageDigest digest = Digests.createSha256();
+    entries.forEach(entry -> digest.update((entry + "\0").getBytes(UTF_8)));
+    return new Version(prefix, HexFormat.of().formatHex(digest.digest()), System.nanoTime());
   }
 
   /** A tool such as rsync can restore a modification time, but not this one. */

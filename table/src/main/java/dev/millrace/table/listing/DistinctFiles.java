@@ -61,6 +61,9 @@ final class DistinctFiles {
       }
       return version + keysByDirectory.get(directory) + "/" + canonicalPath.getName();
     }
+    if (file.path().isS3()) {
+      return file.path().toString();
+    }
     String path = file.path().path();
     int snapshotIndex = path.indexOf("/.snapshot/");
     String snapshotPath = snapshotIndex < 0 ? "" : path.substring(snapshotIndex);

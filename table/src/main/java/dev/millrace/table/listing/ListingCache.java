@@ -243,13 +243,17 @@ final class ListingCache {
   private Optional<FileStatus> findCheckedStatus(StoragePath path) throws StorageException {
     versions.getFederation(path).checkEnabled(path);
     Optional<FileStatus> status = InputFile.findStatus(storage, path);
-    if (status.isEmpty()) {
+    if (status.isEmpty() && !path.isS3()) {
       SwapMarker.checkNoSwapAbove(storage, path);
     }
     return status;
   }
 
   private Answer locateEntry(FileStatus status) throws StorageException {
+    if (status.path().isS3()) {
+      var entry = new LocatedStatus(status, List.of(), false);
+      return new Answer(new DirectoryListing(List.of(entry), List.of()), null, true);
+    }
     versions.addStatus(status);
     List<LocatedStatus> entry =
         status.kind() == FileStatus.Kind.FILE
@@ -263,6 +267,9 @@ final class ListingCache {
 
   private Answer fetchListing(StoragePath directory, Predicate<String> fileFilter)
       throws StorageException {
+    if (directory.isS3()) {
+      return fetchPrefixListing(directory, fileFilter);
+    }
     versions.getFederation(directory).checkEnabled(directory);
     Version basis = versions.getVersion(directory);
     boolean isSettled = basis.isSettled();
@@ -280,6 +287,17 @@ final class ListingCache {
       versions.addStatus(entry.status());
     }
     return new Answer(DirectoryListing.filterFiles(entries, fileFilter), basis, isSettled);
+  }
+
+  /** Pages are no snapshot, so the answer holds only if the next listing equals this one. */
+  private Answer fetchPrefixListing(StoragePath prefix, Predicate<String> fileFilter)
+      throws StorageException {
+    List<FileStatus> statuses = storage.listDirectory(prefix);
+    Version basis = versions.addListing(prefix, statuses);
+    List<LocatedStatus> entries =
+        statuses.stream().map(status -> new LocatedStatus(status, List.of(), false)).toList();
+    return new Answer(
+        DirectoryListing.filterFiles(entries, fileFilter), basis, versions.isCurrent(basis));
   }
 
   private void requireAllServers(StoragePath directory) throws StorageException {

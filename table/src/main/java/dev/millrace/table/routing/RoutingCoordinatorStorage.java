@@ -20,6 +20,7 @@ import dev.millrace.storage.identity.Impersonation;
 import dev.millrace.storage.identity.OsAccount;
 import dev.millrace.storage.log.LogStore;
 import dev.millrace.storage.log.directory.DirectoryLogStore;
+import dev.millrace.storage.log.object.ObjectLogStore;
 import dev.millrace.storage.routing.RoutingStorage;
 import dev.millrace.storage.routing.UserStorages;
 import dev.millrace.table.CoordinatorStorage;
@@ -45,7 +46,7 @@ public final class RoutingCoordinatorStorage implements CoordinatorStorage {
 
   private final FileSystem ownStorage;
   private final StoragePath stateDirectory;
-  private final DirectoryLogStore log;
+  private final LogStore log;
   private final boolean isolatesUsers;
   private final UserStorages users;
   private final SecureRandom random = new SecureRandom();
@@ -58,7 +59,11 @@ public final class RoutingCoordinatorStorage implements CoordinatorStorage {
   public RoutingCoordinatorStorage(NodeConfig config, FileSystem ownStorage) {
     this.ownStorage = ownStorage;
     stateDirectory = CoordinatorStorage.parseStateDirectory(config);
-    log = new DirectoryLogStore(ownStorage, stateDirectory.resolve("log"));
+    StoragePath logRoot = stateDirectory.resolve("log");
+    log =
+        logRoot.isS3()
+            ? new ObjectLogStore(ownStorage, logRoot)
+            : new DirectoryLogStore(ownStorage, logRoot);
     isolatesUsers = config.get(ConfigKeys.ISOLATE_USERS);
     users =
         new UserStorages(

@@ -34,7 +34,7 @@ final class InputListings {
 
   private static final int MIN_CONCURRENT_LISTINGS = 3;
 
-  private static final Pattern NAME_SERVICE = Pattern.compile("(?i)hdfs:(//[^/]*)?");
+  private static final Pattern NAME_SERVICE = Pattern.compile("(?i)(hdfs|s3a?):(//[^/]*)?");
 
   // Their product is below the time for which clients wait for a response.
   private static final int MAX_REPEAT_COUNT = 5;

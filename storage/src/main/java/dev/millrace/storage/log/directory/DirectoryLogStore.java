@@ -70,6 +70,7 @@ public final class DirectoryLogStore implements LogStore {
     }
   }
 
+  @Override
   public boolean hasLog() throws StorageException {
     return storage.exists(getOriginFile())
         || (storage.exists(root) && findNewestGeneration().isPresent());
