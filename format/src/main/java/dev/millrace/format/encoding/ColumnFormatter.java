@@ -144,8 +144,9 @@ public final class ColumnFormatter {
               HexFormat.of().formatHex(isLast ? decoder.readLastBytes() : decoder.readBytes()));
       case INT, LONG -> row.appendLong(decoder.readLong());
       case INSTANT -> row.appendInstant(decoder.readLong(), (int) decoder.readLong());
-      case FLOAT, DOUBLE, BOOLEAN, DECIMAL, DATE, ENUM ->
-          row.appendToken(readToken(type, encoding, decoder));
+      case DATE -> row.appendDate(decoder.readLong());
+      case DECIMAL -> appendDecimal(encoding, decoder, row);
+      case FLOAT, DOUBLE, BOOLEAN, ENUM -> row.appendToken(readToken(type, encoding, decoder));
       case OPTIONAL -> {
         if (decoder.readElementMarker()) {
           appendColumn(type.getElementType(), encoding, false, allowsTabs, decoder, row);
@@ -158,6 +159,20 @@ public final class ColumnFormatter {
         JsonFormatter.appendValue(type, encoding, false, decoder, json);
         row.appendToken(json.toString());
       }
+    }
+  }
+
+  private static void appendDecimal(Encoding encoding, Decoder decoder, RowBuffer row) {
+    if (encoding == Encoding.KEY) {
+      row.appendToken(decoder.readDecimalKey().toPlainString());
+      return;
+    }
+    int scale = (int) decoder.readLong();
+    long unscaled = decoder.readCompactUnscaled();
+    if (unscaled == Encoders.NOT_COMPACT) {
+      row.appendToken(decoder.readWideDecimal(scale).toPlainString());
+    } else {
+      row.appendDecimal(unscaled, scale);
     }
   }
 

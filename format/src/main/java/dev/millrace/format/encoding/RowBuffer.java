@@ -4,11 +4,13 @@ import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.Utf8;
 import dev.millrace.format.record.RowSink;
 import dev.millrace.format.record.TaskContext;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
 /**
  * Collects output rows. Each column is appended with a tab, and a row's last tab becomes its LF.
@@ -19,6 +21,10 @@ public final class RowBuffer {
   private static final int MAX_LONG_BYTES = 20;
   private static final int MAX_INSTANT_BYTES = 30;
   private static final long YEAR_10000_EPOCH_SECOND = 253_402_300_800L;
+  private static final int DATE_BYTES = 10;
+  private static final int MAX_FRACTION_DIGITS = 18;
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> 10 * power).limit(MAX_FRACTION_DIGITS + 1).toArray();
   private static final long EIGHT_DIGITS = 100_000_000;
   private static final long SECONDS_PER_DAY = 86_400;
 
@@ -165,23 +171,64 @@ public final class RowBuffer {
     bytes[position++] = '\t';
   }
 
+  /** Appends the text of {@link BigDecimal#toPlainString}, which is several times slower. */
+  public void appendDecimal(long unscaled, int scale) {
+    if (scale <= 0 || scale > MAX_FRACTION_DIGITS || unscaled == Long.MIN_VALUE) {
+      if (scale == 0) {
+        appendLong(unscaled);
+      } else {
+        appendToken(BigDecimal.valueOf(unscaled, scale).toPlainString());
+      }
+      return;
+    }
+    reserveBytes(2 * MAX_LONG_BYTES);
+    if (unscaled < 0) {
+      bytes[position++] = '-';
+    }
+    long magnitude = Math.abs(unscaled);
+    long power = POWERS_OF_TEN[scale];
+    long integer = magnitude / power;
+    appendUnsigned(integer);
+    // The leading 1 keeps the fraction's zeros, and the point replaces it.
+    int pointIndex = position;
+    appendUnsigned(magnitude - integer * power + power);
+    bytes[pointIndex] = '.';
+    bytes[position++] = '\t';
+  }
+
+  /** Appends the text of {@link LocalDate#toString}. */
+  public void appendDate(long epochDay) {
+    if (epochDay < 0 || epochDay >= YEAR_10000_EPOCH_SECOND / SECONDS_PER_DAY) {
+      appendToken(LocalDate.ofEpochDay(epochDay).toString());
+      return;
+    }
+    writeDate(epochDay);
+    position += DATE_BYTES;
+    bytes[position++] = '\t';
+  }
+
+  /** Writes a date and a T without advancing, and reserves the bytes of an instant. */
+  private void writeDate(long epochDay) {
+    if (epochDay != formattedEpochDay) {
+      formattedEpochDay = epochDay;
+      LocalDate date = LocalDate.ofEpochDay(epochDay);
+      dateDigits =
+          spreadDigits(
+              date.getYear() * 10_000L + date.getMonthValue() * 100L + date.getDayOfMonth());
+    }
+    reserveBytes(MAX_INSTANT_BYTES);
+    Bytes.writeWord(bytes, position, Long.expand(dateDigits, 0x00FFFF00FFFFFFFFL) | MONTH_TEMPLATE);
+    Bytes.writeWord(bytes, position + 8, dateDigits >>> 48 | DAY_TEMPLATE);
+  }
+
   /** Appends the text of {@link Instant#toString}, which is several times slower. */
   public void appendInstant(long epochSecond, int nanos) {
     if (epochSecond < 0 || epochSecond >= YEAR_10000_EPOCH_SECOND) {
       appendToken(Instant.ofEpochSecond(epochSecond, nanos).toString());
       return;
     }
-    if (epochSecond / SECONDS_PER_DAY != formattedEpochDay) {
-      formattedEpochDay = epochSecond / SECONDS_PER_DAY;
-      LocalDate date = LocalDate.ofEpochDay(formattedEpochDay);
-      dateDigits =
-          spreadDigits(
-              date.getYear() * 10_000L + date.getMonthValue() * 100L + date.getDayOfMonth());
-    }
+    writeDate(epochSecond / SECONDS_PER_DAY);
     long second = epochSecond % SECONDS_PER_DAY;
-    reserveBytes(MAX_INSTANT_BYTES);
-    Bytes.writeWord(bytes, position, Long.expand(dateDigits, 0x00FFFF00FFFFFFFFL) | MONTH_TEMPLATE);
-    Bytes.writeWord(bytes, position + 8, dateDigits >>> 48 | DAY_TEMPLATE);
     Bytes.writeWord(
         bytes,
         position + 11,

@@ -63,7 +63,7 @@ final class PageSequence {
   }
 
   /** Tests the span of all values at once. The lengths between short values are ASCII too. */
-  private static boolean areAscii(byte[] bytes, long[] ranges, int count) {
+  static boolean areAscii(byte[] bytes, long[] ranges, int count) {
     int start = Integer.MAX_VALUE;
     int end = 0;
     long valueBytes = 0;
@@ -200,7 +200,8 @@ final class PageSequence {
         switch (valueEncoding) {
           case PLAIN -> new PlainDecoder(valueBytes, leaf.element);
           case PLAIN_DICTIONARY, RLE_DICTIONARY ->
-              new DictionaryDecoder(valueBytes, dictionary, dictionarySize, dictionaryBytes);
+              new DictionaryDecoder(
+                  valueBytes, dictionary, dictionarySize, dictionaryBytes, isBinary);
           case RLE ->
               type == Type.BOOLEAN ? new HybridDecoder(valueBytes.takePrefixedSlice(), 1) : null;
           case DELTA_BINARY_PACKED ->

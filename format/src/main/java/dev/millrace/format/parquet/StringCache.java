@@ -1,21 +1,26 @@
 package dev.millrace.format.parquet;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.format.vector.TextSpellings;
+import java.nio.charset.Charset;
 import org.jspecify.annotations.Nullable;
 
 /** What is computed once for a dictionary of valid UTF-8, instead of once for each row. */
 final class StringCache {
-  /** The strings of a longer dictionary take too much memory, and seldom recur. */
-  private static final int MAX_CACHED_BYTES = 2 << 20;
+  /** The strings of a longer dictionary take too much memory. */
+  private static final int MAX_CACHED_BYTES = 256 << 10;
 
   /** What {@link TextSpellings} would record for all entries together. */
   final int noncanonicalTypeMask;
 
   private final byte[] page;
   private final int cachedBytes;
+
+  /** ASCII is also Latin-1, whose decoder only copies. */
+  private final Charset charset;
 
   /** No two entries start within {@code 2^indexShift} bytes, so each has an index of its own. */
   private final int indexShift;
@@ -35,20 +40,32 @@ final class StringCache {
       previousStart = start;
     }
     this.page = page;
+    charset = PageSequence.areAscii(page, ranges, count) ? ISO_8859_1 : UTF_8;
     noncanonicalTypeMask = spellings.getNoncanonicalTypeMask();
-    cachedBytes = Math.clamp(previousStart, 0, MAX_CACHED_BYTES);
+    // Loading a string that is in no processor cache costs more than creating it.
+    cachedBytes =
+        count > DictionaryDecoder.MAX_CACHED_ENTRY_COUNT
+            ? -1
+            : Math.clamp(previousStart, 0, MAX_CACHED_BYTES);
     indexShift = Integer.numberOfTrailingZeros(Integer.highestOneBit(minDistance));
   }
 
   String getString(long range) {
+    if (cachedBytes < 0) {
+      return decodeString(range);
+    }
     int index = ByteRange.getStart(range) >>> indexShift;
     String string = index < strings.length ? strings[index] : null;
     return string != null ? string : createString(range, index);
   }
 
-  private String createString(long range, int index) {
+  private String decodeString(long range) {
     int start = ByteRange.getStart(range);
-    var string = new String(page, start, ByteRange.getEnd(range) - start, UTF_8);
+    return new String(page, start, ByteRange.getEnd(range) - start, charset);
+  }
+
+  private String createString(long range, int index) {
+    String string = decodeString(range);
     if (strings.length == 0) {
       strings = new String[(cachedBytes >>> indexShift) + 1];
     }

@@ -27,9 +27,6 @@ public final class RecordBatch {
   private final int laneCount;
   private byte[] bytes = new byte[INITIAL_BYTES];
 
-  /**
-   * Record i has its key at offsets[2i], its value at offsets[2i + 1] and ends at offsets[2i + 2].
-   */
   private int[] offsets = new int[2 * TARGET_RECORD_COUNT + 1];
 
   private int[] partitions = new int[TARGET_RECORD_COUNT];
@@ -57,6 +54,13 @@ public final class RecordBatch {
 
   public byte[] getBytes() {
     return bytes;
+  }
+
+  /**
+   * Record i has its key at offsets[2i], its value at offsets[2i + 1] and ends at offsets[2i + 2].
+   */
+  public int[] getOffsets() {
+    return offsets;
   }
 
   public int getKeyOffset(int index) {

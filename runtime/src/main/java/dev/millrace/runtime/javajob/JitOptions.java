@@ -18,6 +18,8 @@ public final class JitOptions {
         "-XX:CompileCommand=inline,dev.millrace.runtime.codec.GeneratedFactory*::*",
         "-XX:CompileCommand=inline,dev.millrace.runtime.javajob.MapLoop*::emit",
         "-XX:CompileCommand=inline,dev.millrace.runtime.codec.GeneratedCodec*::*",
+        "-XX:CompileCommand=inline,dev.millrace.shuffle.aggregate.GeneratedFolder*::foldColumns",
+        "-XX:CompileCommand=inline,dev.millrace.shuffle.aggregate.LaneFolder::tryFold",
         "-XX:CompileCommand=inline,dev.millrace.format.text.IndexedLine::*Field",
         "-XX:CompileCommand=inline,dev.millrace.api.Text::substring",
         "-XX:CompileCommand=inline,dev.millrace.api.Text::tr*",

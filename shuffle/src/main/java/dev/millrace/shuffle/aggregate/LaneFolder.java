@@ -2,15 +2,14 @@ package dev.millrace.shuffle.aggregate;
 
 import dev.millrace.format.encoding.Decoder;
 import dev.millrace.format.record.Aggregates;
-import dev.millrace.format.record.ByteArrays;
 import dev.millrace.format.record.RecordBatch;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Folds values in their fixed-width form ({@link Aggregates.ColumnType}) into a state, which has
- * the same lanes in a byte array. {@link LaneFolderGenerator} generates a subclass for each list of
- * aggregates. What does not fit in lanes is left to {@link ValueAggregator}. Thread-safe.
+ * the same lanes. {@link LaneFolderGenerator} generates a subclass for each list of aggregates.
+ * What does not fit in lanes is left to {@link ValueAggregator}. Thread-safe.
  */
 public abstract class LaneFolder {
   /** The result of {@link #foldColumns} if every column was folded. */
@@ -22,11 +21,9 @@ public abstract class LaneFolder {
   private static final Map<Aggregates, LaneFolder> INSTANCES = new ConcurrentHashMap<>();
 
   private final Aggregates aggregates;
-  private final int laneCount;
 
   LaneFolder(Aggregates aggregates) {
     this.aggregates = aggregates;
-    this.laneCount = aggregates.getLaneCount();
   }
 
   /** Returns the folder of {@code aggregates}, which must have lanes. */
@@ -37,43 +34,43 @@ public abstract class LaneFolder {
     return INSTANCES.computeIfAbsent(aggregates, LaneFolderGenerator::generateFolder);
   }
 
-  public final int getLaneCount() {
-    return laneCount;
-  }
-
-  /** Makes the value at {@code lanes[start]} the state at {@code offset}. */
-  public abstract void storeState(byte[] page, int offset, long[] lanes, int start);
-
-  /** The inverse of {@link #storeState}. */
-  public final void loadState(byte[] page, int offset, long[] lanes) {
-    for (int lane = 0; lane < laneCount; lane++) {
-      lanes[lane] = ByteArrays.getLong(page, offset + lane * Long.BYTES);
-    }
-  }
-
   /**
    * Folds the value at {@code lanes[start]} into the state at {@code offset}. If the result does
    * not fit, returns false, and leaves in {@code lanes} the value that remains to be folded.
    */
-  public final boolean tryFold(byte[] page, int offset, long[] lanes, int start) {
-    int failedColumn = foldColumns(page, offset, lanes, start);
+  public final boolean tryFold(long[] states, int offset, long[] lanes, int start) {
+    int failedColumn = foldColumns(states, offset, lanes, start);
     if (failedColumn != FOLDED) {
       clearAddends(lanes, start, failedColumn);
     }
     return failedColumn == FOLDED;
   }
 
+  /**
+   * For each index from {@code firstIndex} up to {@code count}, calls {@link #tryFold} with the
+   * state at {@code offsets[index]} and the lanes of record {@code start + index}. Returns the
+   * first index that has a difference other than 0 or does not fit, or else {@code count}.
+   */
+  public abstract int foldMatches(
+      long[] states,
+      int[] offsets,
+      long[] differences,
+      long[] lanes,
+      int start,
+      int firstIndex,
+      int count);
+
   /** Writes the state at {@code offset} in the encoding {@code AGGREGATE}; returns its end. */
-  public abstract int encodeState(byte[] page, int offset, RecordBatch target, int position);
+  public abstract int encodeState(long[] states, int offset, RecordBatch target, int position);
 
   /** Like {@link #encodeState}, in the encoding {@code VALUE}. */
-  abstract int encodeTotal(byte[] page, int offset, RecordBatch target, int position);
+  abstract int encodeTotal(long[] states, int offset, RecordBatch target, int position);
 
   /** The inverse of {@link #encodeState}. Returns false if the value has no fixed-width form. */
   abstract boolean tryDecode(Decoder decoder, long[] lanes);
 
   /** Returns {@link #FOLDED}, or the first column that did not fit. Later ones are not folded. */
-  abstract int foldColumns(byte[] page, int offset, long[] lanes, int start);
+  abstract int foldColumns(long[] states, int offset, long[] lanes, int start);
 
   /** Zeroes the addends of the first columns. Folding a minimum or maximum again is harmless. */
   private void clearAddends(long[] lanes, int start, int columnCount) {

@@ -10,6 +10,7 @@ import dev.millrace.format.record.RecordBatch;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
@@ -26,10 +27,10 @@ final class LaneFolderGenerator {
   private static final ClassDesc OPERATIONS = ClassDesc.of(LaneOperations.class.getName());
   private static final MethodTypeDesc CONSTRUCTOR = describeMethod(void.class, Aggregates.class);
   private static final Class<?>[] FOLD_PARAMETERS = {
-    byte[].class, int.class, long[].class, int.class
+    long[].class, int.class, long[].class, int.class
   };
   private static final MethodTypeDesc ENCODE =
-      describeMethod(int.class, byte[].class, int.class, RecordBatch.class, int.class);
+      describeMethod(int.class, long[].class, int.class, RecordBatch.class, int.class);
 
   private interface ColumnGenerator {
     void addCode(CodeBuilder code, int columnIndex, Column column, int lane);
@@ -68,15 +69,19 @@ final class LaneFolderGenerator {
         CONSTRUCTOR,
         ClassFile.ACC_PUBLIC,
         code -> code.aload(0).aload(1).invokespecial(FOLDER, INIT_NAME, CONSTRUCTOR).return_());
-    addMethod(
-        "storeState",
-        describeMethod(void.class, FOLD_PARAMETERS),
-        (code, _, column, lane) -> {
-          for (int index = 0; index < column.type().getLaneCount(); index++) {
-            invokeOnLanes(code, lane + index, "storeLane", void.class);
-          }
-        },
-        CodeBuilder::return_);
+    builder.withMethodBody(
+        "foldMatches",
+        describeMethod(
+            int.class,
+            long[].class,
+            int[].class,
+            long[].class,
+            long[].class,
+            int.class,
+            int.class,
+            int.class),
+        ClassFile.ACC_PUBLIC,
+        this::addFoldLoop);
     addMethod(
         "foldColumns",
         describeMethod(int.class, FOLD_PARAMETERS),
@@ -99,6 +104,19 @@ final class LaneFolderGenerator {
                     describeMethod(boolean.class, Decoder.class, long[].class, int.class))
                 .ifThen(Opcode.IFEQ, failed -> failed.iconst_0().ireturn()),
         code -> code.iconst_1().ireturn());
+  }
+
+  /** Each class has its own loop, in which the JIT knows the receiver of {@code foldColumns}. */
+  private void addFoldLoop(CodeBuilder code) {
+    int indexSlot = 6;
+    Label end = code.newLabel();
+    Label loop = code.newBoundLabel();
+    code.iload(indexSlot).iload(7).if_icmpge(end);
+    code.aload(3).iload(indexSlot).laload().lconst_0().lcmp().ifne(end);
+    code.aload(0).aload(1).aload(2).iload(indexSlot).iaload().aload(4);
+    code.iload(5).iload(indexSlot).iadd().loadConstant(aggregates.getLaneCount()).imul();
+    code.invokevirtual(FOLDER, "tryFold", describeMethod(boolean.class, FOLD_PARAMETERS)).ifeq(end);
+    code.iinc(indexSlot, 1).goto_(loop).labelBinding(end).iload(indexSlot).ireturn();
   }
 
   private void addEncoder(String name, String integerName) {
@@ -159,9 +177,9 @@ final class LaneFolderGenerator {
     return code.invokestatic(OPERATIONS, name, describeMethod(result, FOLD_PARAMETERS));
   }
 
-  /** Pushes the page and the offset of one of its state's lanes. */
+  /** Pushes the array of states and the offset of a lane. */
   private static CodeBuilder loadState(CodeBuilder code, int lane) {
-    return code.aload(1).iload(2).loadConstant(lane * Long.BYTES).iadd();
+    return code.aload(1).iload(2).loadConstant(lane).iadd();
   }
 
   private static MethodTypeDesc describeMethod(Class<?> result, Class<?>... parameters) {

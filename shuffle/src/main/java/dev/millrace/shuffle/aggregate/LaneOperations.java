@@ -1,8 +1,5 @@
 package dev.millrace.shuffle.aggregate;
 
-import static dev.millrace.format.record.ByteArrays.getLong;
-import static dev.millrace.format.record.ByteArrays.setLong;
-
 import dev.millrace.format.encoding.Decoder;
 import dev.millrace.format.encoding.Encoders;
 import dev.millrace.format.encoding.Lanes;
@@ -15,7 +12,7 @@ import java.util.stream.LongStream;
 
 /**
  * The steps of a generated {@link LaneFolder} for one column. A fold takes the state at {@code
- * page[offset]} and the value at {@code lanes[index]}. If the result does not fit, it changes
+ * states[offset]} and the value at {@code lanes[index]}. If the result does not fit, it changes
  * neither and returns false. No branch of its usual case depends on which is greater.
  */
 final class LaneOperations {
@@ -30,95 +27,91 @@ final class LaneOperations {
     return new BigInteger(ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array());
   }
 
-  static void storeLane(byte[] page, int offset, long[] lanes, int index) {
-    setLong(page, offset, lanes[index]);
-  }
-
-  static boolean tryAddLong(byte[] page, int offset, long[] lanes, int index) {
-    long state = getLong(page, offset);
+  static boolean tryAddLong(long[] states, int offset, long[] lanes, int index) {
+    long state = states[offset];
     long value = lanes[index];
     long sum = state + value;
     if (((state ^ sum) & (value ^ sum)) < 0) {
       return false;
     }
-    setLong(page, offset, sum);
+    states[offset] = sum;
     return true;
   }
 
-  static boolean tryMinimizeLong(byte[] page, int offset, long[] lanes, int index) {
-    setLong(page, offset, Math.min(getLong(page, offset), lanes[index]));
+  static boolean tryMinimizeLong(long[] states, int offset, long[] lanes, int index) {
+    states[offset] = Math.min(states[offset], lanes[index]);
     return true;
   }
 
-  static boolean tryMaximizeLong(byte[] page, int offset, long[] lanes, int index) {
-    setLong(page, offset, Math.max(getLong(page, offset), lanes[index]));
+  static boolean tryMaximizeLong(long[] states, int offset, long[] lanes, int index) {
+    states[offset] = Math.max(states[offset], lanes[index]);
     return true;
   }
 
-  static boolean tryMinimizeInstant(byte[] page, int offset, long[] lanes, int index) {
-    return selectInstant(page, offset, lanes[index], lanes[index + 1], -1);
+  static boolean tryMinimizeInstant(long[] states, int offset, long[] lanes, int index) {
+    return selectInstant(states, offset, lanes[index], lanes[index + 1], -1);
   }
 
-  static boolean tryMaximizeInstant(byte[] page, int offset, long[] lanes, int index) {
-    return selectInstant(page, offset, lanes[index], lanes[index + 1], 0);
+  static boolean tryMaximizeInstant(long[] states, int offset, long[] lanes, int index) {
+    return selectInstant(states, offset, lanes[index], lanes[index + 1], 0);
   }
 
   /** Keeps the later instant or, if {@code inversion} is -1, the earlier one. */
   private static boolean selectInstant(
-      byte[] page, int offset, long seconds, long nanos, long inversion) {
-    long stateSeconds = getLong(page, offset);
-    long stateNanos = getLong(page, offset + Long.BYTES);
+      long[] states, int offset, long seconds, long nanos, long inversion) {
+    long stateSeconds = states[offset];
+    long stateNanos = states[offset + 1];
     // An instant's seconds have 56 bits, so their difference cannot overflow.
     long mask = ((stateSeconds - seconds + ((stateNanos - nanos) >> 63)) >> 63) ^ inversion;
-    setLong(page, offset, stateSeconds ^ ((stateSeconds ^ seconds) & mask));
-    setLong(page, offset + Long.BYTES, stateNanos ^ ((stateNanos ^ nanos) & mask));
+    states[offset] = stateSeconds ^ ((stateSeconds ^ seconds) & mask);
+    states[offset + 1] = stateNanos ^ ((stateNanos ^ nanos) & mask);
     return true;
   }
 
-  static boolean tryAddDecimal(byte[] page, int offset, long[] lanes, int index) {
-    long stateHead = getLong(page, offset + Long.BYTES);
+  static boolean tryAddDecimal(long[] states, int offset, long[] lanes, int index) {
+    long stateHead = states[offset + 1];
     long head = lanes[index + 1];
     return (byte) (stateHead ^ head) == 0
-        ? tryAddAligned(page, offset, getLong(page, offset), stateHead, lanes[index], head)
-        : tryFoldUnaligned(Operator.SUM, page, offset, lanes[index], head);
+        ? tryAddAligned(states, offset, states[offset], stateHead, lanes[index], head)
+        : tryFoldUnaligned(Operator.SUM, states, offset, lanes[index], head);
   }
 
   private static boolean tryAddAligned(
-      byte[] page, int offset, long stateLow, long stateHead, long low, long head) {
+      long[] states, int offset, long stateLow, long stateHead, long low, long head) {
     long sumLow = stateLow + low;
     long carry = ((stateLow & low) | ((stateLow | low) & ~sumLow)) >>> 63;
     long sumHead = stateHead + (head & ~SCALE_MASK) + (carry << Lanes.SCALE_BITS);
     if (((stateHead ^ sumHead) & (head ^ sumHead)) < 0) {
       return false;
     }
-    setLong(page, offset, sumLow);
-    setLong(page, offset + Long.BYTES, sumHead);
+    states[offset] = sumLow;
+    states[offset + 1] = sumHead;
     return true;
   }
 
-  static boolean tryMinimizeDecimal(byte[] page, int offset, long[] lanes, int index) {
-    if (getLong(page, offset + Long.BYTES) != lanes[index + 1]) {
-      return tryFoldUnaligned(Operator.MIN, page, offset, lanes[index], lanes[index + 1]);
+  static boolean tryMinimizeDecimal(long[] states, int offset, long[] lanes, int index) {
+    if (states[offset + 1] != lanes[index + 1]) {
+      return tryFoldUnaligned(Operator.MIN, states, offset, lanes[index], lanes[index + 1]);
     }
-    long state = getLong(page, offset) ^ Long.MIN_VALUE;
-    setLong(page, offset, Math.min(state, lanes[index] ^ Long.MIN_VALUE) ^ Long.MIN_VALUE);
+    long state = states[offset] ^ Long.MIN_VALUE;
+    states[offset] = Math.min(state, lanes[index] ^ Long.MIN_VALUE) ^ Long.MIN_VALUE;
     return true;
   }
 
-  static boolean tryMaximizeDecimal(byte[] page, int offset, long[] lanes, int index) {
-    if (getLong(page, offset + Long.BYTES) != lanes[index + 1]) {
-      return tryFoldUnaligned(Operator.MAX, page, offset, lanes[index], lanes[index + 1]);
+  static boolean tryMaximizeDecimal(long[] states, int offset, long[] lanes, int index) {
+    if (states[offset + 1] != lanes[index + 1]) {
+      return tryFoldUnaligned(Operator.MAX, states, offset, lanes[index], lanes[index + 1]);
     }
-    long state = getLong(page, offset) ^ Long.MIN_VALUE;
-    setLong(page, offset, Math.max(state, lanes[index] ^ Long.MIN_VALUE) ^ Long.MIN_VALUE);
+    long state = states[offset] ^ Long.MIN_VALUE;
+    states[offset] = Math.max(state, lanes[index] ^ Long.MIN_VALUE) ^ Long.MIN_VALUE;
     return true;
   }
 
   /** Folds decimals of any scales and signs. Of equal extremes, the larger scale wins. */
   private static boolean tryFoldUnaligned(
-      Operator operator, byte[] page, int offset, long valueLow, long valueHead) {
-    long stateLow = getLong(page, offset);
-    long stateHead = getLong(page, offset + Long.BYTES);
+      Operator operator, long[] states, int offset, long valueLow, long valueHead) {
+    long stateLow = states[offset];
+    long stateHead = states[offset + 1];
     long low = valueLow;
     long head = valueHead;
     int scaleIncrease = (byte) head - (byte) stateHead;
@@ -136,13 +129,13 @@ final class LaneOperations {
       low *= POWERS_OF_TEN[-scaleIncrease];
     }
     if (operator == Operator.SUM) {
-      return tryAddAligned(page, offset, stateLow, stateHead, low, head);
+      return tryAddAligned(states, offset, stateLow, stateHead, low, head);
     }
     int order =
         head == stateHead ? Long.compareUnsigned(low, stateLow) : Long.compare(head, stateHead);
     if (order == 0 ? scaleIncrease > 0 : (operator == Operator.MIN) == (order < 0)) {
-      setLong(page, offset, valueLow);
-      setLong(page, offset + Long.BYTES, valueHead);
+      states[offset] = valueLow;
+      states[offset + 1] = valueHead;
     }
     return true;
   }
@@ -160,26 +153,25 @@ final class LaneOperations {
     return Lanes.toHead(Math.multiplyHigh(low, POWERS_OF_TEN[digitCount]), (byte) otherHead);
   }
 
-  static int encodeVarint(byte[] page, int offset, RecordBatch target, int position) {
-    return Encoders.writeVarint(getLong(page, offset), target, position);
+  static int encodeVarint(long[] states, int offset, RecordBatch target, int position) {
+    return Encoders.writeVarint(states[offset], target, position);
   }
 
-  static int encodeLong(byte[] page, int offset, RecordBatch target, int position) {
-    return Encoders.writeLong(getLong(page, offset), target, position);
+  static int encodeLong(long[] states, int offset, RecordBatch target, int position) {
+    return Encoders.writeLong(states[offset], target, position);
   }
 
-  static int encodeDouble(byte[] page, int offset, RecordBatch target, int position) {
-    return Encoders.writeDouble(Lanes.toDouble(getLong(page, offset)), target, position);
+  static int encodeDouble(long[] states, int offset, RecordBatch target, int position) {
+    return Encoders.writeDouble(Lanes.toDouble(states[offset]), target, position);
   }
 
-  static int encodeInstant(byte[] page, int offset, RecordBatch target, int position) {
-    return encodeLong(
-        page, offset + Long.BYTES, target, encodeLong(page, offset, target, position));
+  static int encodeInstant(long[] states, int offset, RecordBatch target, int position) {
+    return encodeLong(states, offset + 1, target, encodeLong(states, offset, target, position));
   }
 
-  static int encodeDecimal(byte[] page, int offset, RecordBatch target, int position) {
-    long low = getLong(page, offset);
-    long head = getLong(page, offset + Long.BYTES);
+  static int encodeDecimal(long[] states, int offset, RecordBatch target, int position) {
+    long low = states[offset];
+    long head = states[offset + 1];
     long high = head >> Lanes.SCALE_BITS;
     return high == low >> 63
         ? Encoders.writeCompactDecimal(low, (byte) head, target, position)

@@ -3,7 +3,6 @@ package dev.millrace.shuffle.aggregate;
 import dev.millrace.format.encoding.Decoder;
 import dev.millrace.format.encoding.RowBuffer;
 import dev.millrace.format.record.Aggregates;
-import dev.millrace.format.record.ByteArrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +14,7 @@ public final class ValueFolder extends ValueAggregator {
   private final LaneFolder folder;
   private final Decoder decoder = new Decoder();
   private final long[] lanes;
-  private final byte[] state;
+  private final long[] state;
 
   /** The offsets in {@link #state} of the sums that must fit in an int. */
   private final int[] intOffsets;
@@ -26,15 +25,15 @@ public final class ValueFolder extends ValueAggregator {
   public ValueFolder(Aggregates aggregates) {
     super(aggregates);
     folder = LaneFolder.getInstance(aggregates);
-    lanes = new long[folder.getLaneCount()];
-    state = new byte[lanes.length * Long.BYTES];
+    lanes = new long[aggregates.getLaneCount()];
+    state = new long[lanes.length];
     IntStream.Builder offsets = IntStream.builder();
     int offset = 0;
     for (Aggregates.Column column : aggregates.columns()) {
       if (column.type() == Aggregates.ColumnType.INT) {
         offsets.add(offset);
       }
-      offset += column.type().getLaneCount() * Long.BYTES;
+      offset += column.type().getLaneCount();
     }
     intOffsets = offsets.build().toArray();
   }
@@ -49,23 +48,25 @@ public final class ValueFolder extends ValueAggregator {
   @Override
   public void addValue(byte[] bytes, int offset, int length) {
     if (folder.tryDecode(decoder.reset(bytes, offset, length), lanes)) {
-      foldLanes();
+      addLanes(lanes, 0);
     } else {
       super.addValue(bytes, offset, length);
     }
   }
 
-  /** Like {@link #addValue}, for a state of the {@link LaneFolder}. */
-  public void addState(byte[] page, int offset) {
-    folder.loadState(page, offset, lanes);
-    foldLanes();
+  /** Like {@link #addValue}, for the value at {@code source[start]}, which may be overwritten. */
+  public void addLanes(long[] source, int start) {
+    if (!hasState || !folder.tryFold(state, 0, source, start)) {
+      flushState();
+      System.arraycopy(source, start, state, 0, state.length);
+      hasState = true;
+    }
   }
 
   @Override
   public @Nullable Overflow findOverflow() {
     for (int offset : intOffsets) {
-      long total = ByteArrays.getLong(state, offset);
-      if (total != (int) total) {
+      if (state[offset] != (int) state[offset]) {
         flushState();
       }
     }
@@ -88,16 +89,8 @@ public final class ValueFolder extends ValueAggregator {
       super.finishIntegers(row);
       return;
     }
-    for (int offset = 0; offset < state.length; offset += Long.BYTES) {
-      row.appendLong(ByteArrays.getLong(state, offset));
-    }
-  }
-
-  private void foldLanes() {
-    if (!hasState || !folder.tryFold(state, 0, lanes, 0)) {
-      flushState();
-      folder.storeState(state, 0, lanes, 0);
-      hasState = true;
+    for (long total : state) {
+      row.appendLong(total);
     }
   }
 

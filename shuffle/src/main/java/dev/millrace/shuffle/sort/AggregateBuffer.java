@@ -5,48 +5,56 @@ import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.shuffle.aggregate.LaneFolder;
 import dev.millrace.shuffle.aggregate.ValueFolder;
+import dev.millrace.shuffle.memory.TaskMemory;
 
 /**
- * Folds the lanes of aggregated values in key entries. A value that would overflow its entry starts
- * another one for the key, and a key's entries are folded without a limit after the sort.
+ * Folds the lanes of aggregated values in an {@link AggregateTable}, whose rows each have a key
+ * entry for the sort. A value that would overflow its row starts another one for the key, and a
+ * key's rows are folded without a limit after the sort.
+ *
+ * <p>Short loops over a chunk compare each key with the row in its first slot, so their cache
+ * misses overlap. Only the keys that differ from it are looked up one by one.
  */
 final class AggregateBuffer implements SortBuffer {
-  private static final int CHUNK_RECORD_COUNT = 256;
+  /** Keys get another word if more than one in this many of a chunk is long. */
+  private static final int KEYS_PER_TOLERATED_LONG_KEY = 16;
+
+  /** This many rows stay in the processor's caches without prefetching. */
+  private static final int MAX_CACHED_ROW_COUNT = 2048;
 
   private final KeyEntries entries;
-  private final KeyTable table;
   private final KeySorter sorter;
+  private final AggregateTable table;
   private final Aggregates aggregates;
   private final LaneFolder folder;
   private final int laneCount;
+  private final KeyWords keys = new KeyWords();
 
-  // By a record's index within the chunk.
-  private final int[] hashes = new int[CHUNK_RECORD_COUNT];
-  private final int[] addresses = new int[CHUNK_RECORD_COUNT];
+  // By a record's index within the chunk: a row, and 0 if that has the record's key.
+  private final int[] rowOffsets = new int[KeyWords.MAX_KEY_COUNT];
+  private final long[] differences = new long[KeyWords.MAX_KEY_COUNT];
 
   @SuppressWarnings("unused") // Written so that the JIT compiler keeps the prefetching loads.
-  private int prefetchedSum;
+  private long prefetchedSum;
 
   /** Creates a buffer that uses the arrays of the empty {@code records}. */
-  AggregateBuffer(RecordBuffer records, Aggregates aggregates) {
+  AggregateBuffer(TaskMemory memory, RecordBuffer records, Aggregates aggregates) {
     this.entries = records.entries;
-    this.table = records.table;
     this.sorter = records.sorter;
     this.aggregates = aggregates;
     this.folder = LaneFolder.getInstance(aggregates);
-    this.laneCount = folder.getLaneCount();
+    this.laneCount = aggregates.getLaneCount();
+    this.table = memory.getWorkspace(AggregateTable.class, () -> new AggregateTable(memory));
+    table.laneCount = laneCount;
+    table.wordCount = 1;
   }
 
   @Override
   public int addRecords(RecordBatch batch, int startIndex) {
     int index = startIndex;
-    while (index < batch.getRecordCount()) {
-      int count = Math.min(batch.getRecordCount() - index, CHUNK_RECORD_COUNT);
-      KeyTable.hashKeys(batch, index, count, hashes);
-      table.findEntries(hashes, addresses, count);
-      if (entries.getCount() > 0) {
-        prefetchEntries(count, batch.getKeyLength(index));
-      }
+    while (index < batch.getRecordCount() && table.tryReserveRow()) {
+      int count = Math.min(batch.getRecordCount() - index, KeyWords.MAX_KEY_COUNT);
+      matchKeys(batch, index, count);
       int addedCount = addValues(batch, index, count);
       index += addedCount;
       if (addedCount < count) {
@@ -67,73 +75,142 @@ final class AggregateBuffer implements SortBuffer {
     table.clear();
   }
 
-  /** Loads the chunk's entries in a loop that is short enough for its cache misses to overlap. */
-  private void prefetchEntries(int count, int keyLength) {
-    int lastOffset = KeyEntries.KEY_OFFSET + keyLength + laneCount * Long.BYTES - 1;
-    int sum = 0;
+  /** Fills {@link #rowOffsets} and {@link #differences}. */
+  private void matchKeys(RecordBatch batch, int start, int count) {
+    int longKeyCount;
+    do {
+      longKeyCount = keys.measureKeys(batch, start, count, table.wordCount);
+    } while (longKeyCount * KEYS_PER_TOLERATED_LONG_KEY > count
+        && table.wordCount < KeyWords.MAX_WORD_COUNT
+        && table.tryWidenKeys());
+    keys.loadWords(batch.getBytes(), count, table.wordCount);
+    if (longKeyCount > 0) {
+      hashLongKeys(batch, start, count);
+    }
+    findRows(count);
+    if (entries.getCount() > MAX_CACHED_ROW_COUNT) {
+      prefetchRows(rowOffsets, count, laneCount + table.wordCount);
+    }
+    for (int word = 0; word < table.wordCount; word++) {
+      compareWords(keys.columns[word], laneCount + word, count);
+    }
+    for (int index = 0; longKeyCount > 0 && index < count; index++) {
+      if (differences[index] == 0 && !hasKeySuffix(rowOffsets[index], batch, start + index)) {
+        differences[index] = 1;
+      }
+    }
+  }
+
+  private void hashLongKeys(RecordBatch batch, int start, int count) {
     for (int index = 0; index < count; index++) {
-      int address = Math.max(0, addresses[index]);
-      byte[] page = entries.arena.getPage(address);
-      int offset = PageArena.getOffset(address);
-      int lastIndex = Math.min(offset + lastOffset, page.length - 1);
-      sum += page[offset] + page[(offset + lastIndex) >>> 1] + page[lastIndex];
+      int length = batch.getKeyLength(start + index);
+      if (length >= KeyWords.getLongKeyBytes(table.wordCount)) {
+        keys.hashes[index] =
+            KeyTable.hashKey(batch.getBytes(), batch.getKeyOffset(start + index), length);
+      }
+    }
+  }
+
+  private void findRows(int count) {
+    int[] slots = table.slots;
+    long[] hashes = keys.hashes;
+    for (int index = 0; index < count; index++) {
+      rowOffsets[index] = slots[(int) hashes[index] & (slots.length - 1)];
+      differences[index] = 0;
+    }
+  }
+
+  /** Loads the first {@code length} words of each row, if those span at most three cache lines. */
+  private void prefetchRows(int[] offsets, int count, int length) {
+    long[] rows = table.rows;
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      int offset = offsets[index];
+      sum += rows[offset] + rows[offset + (length >>> 1)] + rows[offset + length - 1];
     }
     prefetchedSum = sum;
   }
 
+  private void compareWords(long[] column, int wordOffset, int count) {
+    long[] rows = table.rows;
+    for (int index = 0; index < count; index++) {
+      differences[index] |= rows[rowOffsets[index] + wordOffset] ^ column[index];
+    }
+  }
+
+  /** Returns whether a row that has a record's key words also has the rest of the key. */
+  private boolean hasKeySuffix(int rowOffset, RecordBatch batch, int recordIndex) {
+    int length = batch.getKeyLength(recordIndex);
+    return length < KeyWords.getLongKeyBytes(table.wordCount)
+        || entries.hasKey(
+            entries.getAddress(rowOffset / (laneCount + table.wordCount) - 1),
+            batch.getBytes(),
+            batch.getKeyOffset(recordIndex),
+            length);
+  }
+
   /** Returns how many of the chunk's records were added before memory was exhausted. */
   private int addValues(RecordBatch batch, int start, int count) {
+    long[] lanes = batch.getLanes();
     for (int index = 0; index < count; index++) {
-      if (!tryFold(addresses[index], batch, start + index)
-          && !tryAddMissedRecord(hashes[index], addresses[index], batch, start + index)) {
+      index = folder.foldMatches(table.rows, rowOffsets, differences, lanes, start, index, count);
+      if (index < count && !tryAddRecord(batch, start + index, index)) {
         return index;
       }
     }
     return count;
   }
 
-  private boolean tryFold(int address, RecordBatch batch, int recordIndex) {
-    int keyLength = batch.getKeyLength(recordIndex);
-    return address != PageArena.NO_ADDRESS
-        && entries.hasKey(address, batch.getBytes(), batch.getKeyOffset(recordIndex), keyLength)
-        && folder.tryFold(
-            entries.arena.getPage(address),
-            KeyEntries.getPayloadOffset(address, keyLength),
-            batch.getLanes(),
-            recordIndex * laneCount);
-  }
-
-  private boolean tryAddMissedRecord(
-      int hash, int missedAddress, RecordBatch batch, int recordIndex) {
-    // An earlier record of the chunk may have added the key.
-    int address = table.findEntry(hash);
-    if (address != missedAddress && tryFold(address, batch, recordIndex)) {
-      return true;
+  /** Folds a record into the row that has its key and room for its value, or into a new row. */
+  private boolean tryAddRecord(RecordBatch batch, int recordIndex, int index) {
+    int[] slots = table.slots;
+    int hash = (int) keys.hashes[index];
+    int slotIndex = hash & (slots.length - 1);
+    for (int probe = 1; slots[slotIndex] != AggregateTable.NO_ROW; probe++) {
+      int offset = slots[slotIndex];
+      if (hasKeyWords(offset, index) && hasKeySuffix(offset, batch, recordIndex)) {
+        if (folder.tryFold(table.rows, offset, batch.getLanes(), recordIndex * laneCount)) {
+          return true;
+        }
+        break;
+      }
+      if (probe == AggregateTable.MAX_PROBE_COUNT) {
+        break;
+      }
+      slotIndex = (slotIndex + 1) & (slots.length - 1);
     }
-    int keyLength = batch.getKeyLength(recordIndex);
-    address =
-        entries.addEntry(
-            batch.getPartition(recordIndex),
-            batch.getBytes(),
-            batch.getKeyOffset(recordIndex),
-            keyLength,
-            laneCount * Long.BYTES);
-    if (address == PageArena.NO_ADDRESS) {
+    if (!table.tryReserveRow()
+        || entries.addEntry(
+                batch.getPartition(recordIndex),
+                batch.getBytes(),
+                batch.getKeyOffset(recordIndex),
+                batch.getKeyLength(recordIndex),
+                0)
+            == PageArena.NO_ADDRESS) {
       return false;
     }
-    folder.storeState(
-        entries.arena.getPage(address),
-        KeyEntries.getPayloadOffset(address, keyLength),
-        batch.getLanes(),
-        recordIndex * laneCount);
-    table.putEntry(hash, address);
+    int offset = table.addRow(hash, slotIndex);
+    long[] rows = table.rows;
+    System.arraycopy(batch.getLanes(), recordIndex * laneCount, rows, offset, laneCount);
+    for (int word = 0; word < table.wordCount; word++) {
+      rows[offset + laneCount + word] = keys.columns[word][index];
+    }
     return true;
+  }
+
+  private boolean hasKeyWords(int rowOffset, int index) {
+    long difference = 0;
+    for (int word = 0; word < table.wordCount; word++) {
+      difference |= table.rows[rowOffset + laneCount + word] ^ keys.columns[word][index];
+    }
+    return difference == 0;
   }
 
   /** Presents one value for each key. */
   private final class FoldedEntries extends BufferedRecords {
     private final RecordBatch encoded = new RecordBatch(1, 0);
     private final ValueFolder duplicates = new ValueFolder(aggregates);
+    private int prefetchedRowEnd;
     private boolean hasValue;
 
     FoldedEntries(int[] order) {
@@ -152,24 +229,33 @@ final class AggregateBuffer implements SortBuffer {
         return false;
       }
       hasValue = false;
+      if (groupStart >= prefetchedRowEnd) {
+        prefetchStates();
+      }
       if (groupEnd - groupStart == 1) {
-        valueLength = folder.encodeState(keyBytes, keyOffset + keyLength, encoded, 0);
+        valueLength = folder.encodeState(table.rows, getRowOffset(groupStart), encoded, 0);
         valueBytes = encoded.getBytes();
       } else {
-        foldDuplicates();
+        for (int position = groupStart; position < groupEnd; position++) {
+          duplicates.addLanes(table.rows, getRowOffset(position));
+        }
+        valueLength = duplicates.finishValue();
+        valueBytes = duplicates.getValueBytes();
       }
       return true;
     }
 
-    private void foldDuplicates() {
-      for (int position = groupStart; position < groupEnd; position++) {
-        int address = entries.getAddress(getEntryIndex(position));
-        duplicates.addState(
-            entries.arena.getPage(address),
-            PageArena.getOffset(address) + KeyEntries.SORT_KEY_OFFSET + keyLength);
+    private void prefetchStates() {
+      int count = Math.min(entries.getCount() - groupStart, PREFETCH_COUNT);
+      for (int index = 0; index < count; index++) {
+        rowOffsets[index] = getRowOffset(groupStart + index);
       }
-      valueLength = duplicates.finishValue();
-      valueBytes = duplicates.getValueBytes();
+      prefetchRows(rowOffsets, count, laneCount);
+      prefetchedRowEnd = groupStart + count;
+    }
+
+    private int getRowOffset(int position) {
+      return table.getRowOffset(getEntryIndex(position));
     }
   }
 }

@@ -35,7 +35,7 @@ final class RecordBuffer implements SortBuffer {
   private final int[] selection = new int[CHUNK_RECORD_COUNT];
 
   final KeyEntries entries;
-  final KeyTable table;
+  private final KeyTable table;
   final KeySorter sorter;
   private final ListAccumulator lists;
 

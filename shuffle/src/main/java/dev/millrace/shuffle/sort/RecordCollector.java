@@ -39,7 +39,7 @@ public final class RecordCollector implements RecordSink, AutoCloseable {
     isFoldingLanes = laneCount > 0;
     encodedBatch = new RecordBatch(context.getPartitionCount(), 0);
     groups = memory.getWorkspace(RecordBuffer.class, () -> new RecordBuffer(memory));
-    buffer = isFoldingLanes ? new AggregateBuffer(groups, aggregates) : groups;
+    buffer = isFoldingLanes ? new AggregateBuffer(memory, groups, aggregates) : groups;
   }
 
   @Override
@@ -101,7 +101,7 @@ public final class RecordCollector implements RecordSink, AutoCloseable {
   private RecordBatch encodeLanes(RecordBatch batch) {
     encodedBatch.truncate(0);
     LaneFolder folder = LaneFolder.getInstance(aggregates);
-    byte[] state = new byte[laneCount * Long.BYTES];
+
     for (int index = 0; index < batch.getRecordCount(); index++) {
       int start = encodedBatch.getByteCount();
       int length = batch.getKeyLength(index) + batch.getValueLength(index);
@@ -109,8 +109,8 @@ public final class RecordCollector implements RecordSink, AutoCloseable {
       System.arraycopy(batch.getBytes(), batch.getKeyOffset(index), target, start, length);
       int end = start + length;
       if (batch.getValueLength(index) == 0) {
-        folder.storeState(state, 0, batch.getLanes(), index * laneCount);
-        end = folder.encodeState(state, 0, encodedBatch, end);
+
+        end = folder.encodeState(batch.getLanes(), index * laneCount, encodedBatch, end);
       }
       encodedBatch.commitRecord(start + batch.getKeyLength(index), end);
       encodedBatch.setLastPartition(batch.getPartition(index));

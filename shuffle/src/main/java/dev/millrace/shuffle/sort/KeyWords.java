@@ -1,0 +1,100 @@
+package dev.millrace.shuffle.sort;
+
+import dev.millrace.format.record.ByteArrays;
+import dev.millrace.format.record.RecordBatch;
+import java.util.Arrays;
+
+/**
+ * The keys of a chunk of records as columns of machine words, with their hashes. A key is padded
+ * with zeros, and its last byte holds the length. A long key, which does not leave that byte free,
+ * is truncated, so equal words prove equal keys only for the others.
+ *
+ * <p>Each loop handles one word of all keys. C2 compiles it to a third of the instructions that a
+ * loop over whole keys needs, and no branch depends on a key's length.
+ */
+final class KeyWords {
+  static final int MAX_KEY_COUNT = 256;
+
+  /** A batch's padding lets a loop read this many words at any key. */
+  static final int MAX_WORD_COUNT = RecordBatch.PADDING_BYTES / Long.BYTES;
+
+  private static final int MAX_BYTES = MAX_WORD_COUNT * Long.BYTES;
+  private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
+
+  /** At {@code MAX_BYTES + n}, the mask of a word at which {@code n} bytes of a key remain. */
+  private static final long[] MASKS = new long[2 * MAX_BYTES];
+
+  static {
+    Arrays.fill(MASKS, MAX_BYTES + Long.BYTES, MASKS.length, -1);
+    for (int byteCount = 1; byteCount < Long.BYTES; byteCount++) {
+      MASKS[MAX_BYTES + byteCount] = (1L << (Byte.SIZE * byteCount)) - 1;
+    }
+  }
+
+  final long[][] columns = new long[MAX_WORD_COUNT][MAX_KEY_COUNT];
+  final long[] hashes = new long[MAX_KEY_COUNT];
+  private final int[] starts = new int[MAX_KEY_COUNT];
+
+  /** The lengths, truncated to the bytes that the words hold. */
+  private final int[] lengths = new int[MAX_KEY_COUNT];
+
+  /** Returns the length from which a key of {@code wordCount} words is long. */
+  static int getLongKeyBytes(int wordCount) {
+    return wordCount * Long.BYTES;
+  }
+
+  /** Starts a chunk of {@code count} records from {@code start}; returns how many keys are long. */
+  int measureKeys(RecordBatch batch, int start, int count, int wordCount) {
+    int[] offsets = batch.getOffsets();
+    int maxLength = getLongKeyBytes(wordCount) - 1;
+    int longKeyCount = 0;
+    for (int index = 0; index < count; index++) {
+      int offset = offsets[2 * (start + index)];
+      int length = offsets[2 * (start + index) + 1] - offset;
+      starts[index] = offset;
+      lengths[index] = length;
+      // No key has the tag 0, which marks an empty slot's entry.
+      hashes[index] = (length + 1L) << LENGTH_SHIFT;
+      if (length > maxLength) {
+        lengths[index] = maxLength;
+        hashes[index] = -1L << LENGTH_SHIFT;
+        longKeyCount++;
+      }
+    }
+    return longKeyCount;
+  }
+
+  /** Fills {@link #columns} and {@link #hashes} for the measured keys. */
+  void loadWords(byte[] bytes, int count, int wordCount) {
+    loadLastColumn(bytes, count, columns[wordCount - 1], (wordCount - 1) * Long.BYTES);
+    for (int word = 0; word < wordCount - 1; word++) {
+      loadColumn(bytes, count, columns[word], word * Long.BYTES);
+    }
+  }
+
+  private void loadLastColumn(byte[] bytes, int count, long[] column, int depth) {
+    for (int index = 0; index < count; index++) {
+      long word = loadWord(bytes, index, depth) | hashes[index];
+      column[index] = word;
+      hashes[index] = mixWord(word);
+    }
+  }
+
+  private void loadColumn(byte[] bytes, int count, long[] column, int depth) {
+    for (int index = 0; index < count; index++) {
+      long word = loadWord(bytes, index, depth);
+      column[index] = word;
+      hashes[index] = mixWord(word ^ hashes[index]);
+    }
+  }
+
+  private long loadWord(byte[] bytes, int index, int depth) {
+    return ByteArrays.getLong(bytes, starts[index] + depth)
+        & MASKS[(lengths[index] + (MAX_BYTES - depth)) & (2 * MAX_BYTES - 1)];
+  }
+
+  private static long mixWord(long word) {
+    long multiplier = 0x9E3779B97F4A7C15L;
+    return Math.multiplyHigh(word, multiplier) ^ (word * multiplier);
+  }
+}
