@@ -74,7 +74,7 @@ class HostTest {
   }
 
   @Test
-  void diskFaultsOnEveryHostExceedTheAvoidanceLimitByOneHostAtMost() {
+  void diskFaultsOnEveryHostLeaveItsOtherWorkersInUse() {
     for (int index = 0; index < 5; index++) {
       cluster.addHost(30);
     }
@@ -88,8 +88,10 @@ class HostTest {
         };
     cluster.runJob(large);
 
-    assertThat(cluster.sendRequest(new Request.GetMetrics()).suspectWorkers())
-        .isBetween(23, 22 + 30);
+    assertThat(cluster.sendRequest(new Request.ListWorkers()))
+        .filteredOn(worker -> worker.state() == WorkerView.State.SUSPECT)
+        .hasSize(5 * 18)
+        .allMatch(worker -> worker.succeededAttempts() == 0);
   }
 
   @Test

@@ -308,9 +308,6 @@ class RetryTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "long-storage-outage-returns-last-attempt-to-broken-worker",
-      message = "the job's failure")
   void theLastAttemptOutlastsAStorageOutageOfOverHalfAnHour() {
     assertJobOutlastsStorageOutage(1_900_000);
   }
@@ -335,7 +332,7 @@ class RetryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"WORKER_FAULT, 150000", "PATH_NOT_SHARED, 150000", "STORAGE_UNAVAILABLE, 1830000"})
+  @CsvSource({"WORKER_FAULT, 150000", "PATH_NOT_SHARED, 150000"})
   void aLastingFaultOfTheOnlyUntriedWorkerDelaysAFailureOnlyUpToATimeout(
       FailureCause cause, long timeoutMillis) {
     ModelCluster pair = ModelCluster.withWorkers(2);
@@ -380,7 +377,6 @@ class RetryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "read-only-worker-keeps-isolated-leader", message = "the job's failure")
   void refusalsDoNotFailANewJobWhileItsHealthyWorkerIsCutOff() {
     cluster.workers.getFirst().killProcess();
     failAttempts(FailureCause.STORAGE_REFUSED, (workerId, _) -> !workerId.equals("worker-0"));

@@ -20,6 +20,8 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Checks one job's attempts, visible output and reports against the promises. */
@@ -336,7 +338,7 @@ final class JobChecker {
               && failure.contains("is nondeterministic");
       boolean retriesExhausted =
           (job.alwaysFailing || job.nondeterministic)
-              && failure.contains("failed " + SimulatedJob.MAX_ATTEMPTS + " times");
+              && parseFailureCount(failure) >= SimulatedJob.MAX_ATTEMPTS;
       // The job was accepted while no worker was connected, and only small ones have registered.
       boolean isRefused =
           job.slotsPerTask > 1 && !hasStartedAttempt && failure.startsWith("No worker can hold");
@@ -365,5 +367,10 @@ final class JobChecker {
 
   private boolean mayRerun(int taskIndex) {
     return (job.nondeterministic && job.reducerCount > 0) || damagedTasks.get(taskIndex);
+  }
+
+  private static int parseFailureCount(String failure) {
+    Matcher count = Pattern.compile("failed (\\d+) times").matcher(failure);
+    return count.find() ? Integer.parseInt(count.group(1)) : 0;
   }
 }

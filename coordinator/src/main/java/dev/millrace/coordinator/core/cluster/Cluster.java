@@ -1,7 +1,5 @@
 package dev.millrace.coordinator.core.cluster;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.protocol.log.ClusterSize;
@@ -35,9 +33,6 @@ public final class Cluster {
   /** A draining worker that has registered more often is in a crash loop, not in maintenance. */
   private static final int MAX_DRAINING_REGISTRATIONS = 3;
 
-  /** Limits the failing workers and the slow hosts: a common problem is not their own. */
-  public static final double MAX_AVOIDED_FRACTION = 0.15;
-
   private final Outbox outbox;
   private final LogicalClock clock;
   private final Map<Long, Worker> workersByConnection = new HashMap<>();
@@ -64,7 +59,7 @@ public final class Cluster {
   private final Set<Worker> healthyWorkers = new HashSet<>();
   private final Set<Worker> suspectWorkers = new LinkedHashSet<>();
 
-  private final Map<Worker, Long> faultExpiryMillis = new LinkedHashMap<>();
+  private final AvoidanceRecord avoidances = new AvoidanceRecord();
 
   private final IdleWorkers idleWorkers = new IdleWorkers();
   private int slotCount;
@@ -238,7 +233,7 @@ public final class Cluster {
     markAbsent(worker);
     workersByConnection.remove(worker.getConnectionId());
     workersById.remove(worker.getId());
-    faultExpiryMillis.remove(worker);
+    removeFault(worker);
     slotCount -= worker.getSlotCount();
     Host host = worker.getHost();
     host.removeWorker(worker);
@@ -276,42 +271,39 @@ public final class Cluster {
     idleWorkers.reindexWorker(worker);
   }
 
-  /**
-   * Avoids a worker until the fault is cleared or expires, and returns true, unless too many are
-   * avoided already: a fault that affects much of the cluster is not the workers' own.
-   */
-  public boolean reportFault(Worker worker, Worker.Fault fault) {
+  /** Makes all jobs prefer other workers, until {@code fault} is cleared, replaced or expires. */
+  public void reportFault(Worker worker, Fault fault) {
     boolean isNew = worker.getFault() == null;
-    List<Worker> domain = hasComparableHosts() ? worker.getHost().getWorkers() : List.of(worker);
-    // Only other hosts' workers count, so the limit is exceeded by one host at most.
-    if (isNew
-        && faultExpiryMillis.size() - domain.stream().filter(faultExpiryMillis::containsKey).count()
-            >= MAX_AVOIDED_FRACTION * getWorkerCount()) {
-      return false;
-    }
+    removeFault(worker);
     worker.setFault(fault);
-    faultExpiryMillis.put(worker, clock.getActiveMillis() + fault.durationMillis);
+    avoidances.addFault(fault, worker, clock.getActiveMillis());
     reindexWorker(worker);
     if (isNew) {
       logProblem(worker);
     }
-    return true;
   }
 
   /** Clears {@code fault} if it is the one that the worker has. */
-  public void clearFault(Worker worker, Worker.Fault fault) {
+  public void clearFault(Worker worker, Fault fault) {
     if (worker.getFault() == fault) {
-      worker.setFault(null);
-      faultExpiryMillis.remove(worker);
+      removeFault(worker);
       reindexWorker(worker);
+    }
+  }
+
+  private void removeFault(Worker worker) {
+    if (worker.getFault() != null) {
+      avoidances.removeFault(worker.getFault(), worker.getId());
+      worker.setFault(null);
     }
   }
 
   public void expireFaultsAndLosses() {
     long nowMillis = clock.getActiveMillis();
-    for (Worker worker : List.copyOf(faultExpiryMillis.keySet())) {
-      if (requireNonNull(faultExpiryMillis.get(worker)) <= nowMillis) {
-        clearFault(worker, requireNonNull(worker.getFault()));
+    for (Worker worker : List.copyOf(suspectWorkers)) {
+      Fault fault = worker.getFault();
+      if (fault != null && !avoidances.isActive(fault, worker, nowMillis)) {
+        clearFault(worker, fault);
       }
     }
     while (!absentWorkers.isEmpty()

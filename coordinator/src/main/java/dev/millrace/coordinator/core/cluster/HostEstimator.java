@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class HostEstimator {
   private static final int HEARTBEATS_PER_WINDOW = 2;
 
+  /** A slowness that more hosts share is not their own. */
+  private static final double MAX_SLOW_FRACTION = 0.15;
+
   /** Half of a heartbeat interval. */
   private static final double MIN_SHUFFLE_READ_MILLIS = 100;
 
@@ -133,7 +136,7 @@ public final class HostEstimator {
     slowGauges.clear();
     int domainCount =
         cluster.hasComparableHosts() ? cluster.getHostCount() : cluster.getWorkerCount();
-    int maxDomainCount = Math.max(1, (int) (Cluster.MAX_AVOIDED_FRACTION * domainCount));
+    int maxDomainCount = Math.max(1, (int) (MAX_SLOW_FRACTION * domainCount));
     Set<String> slowDomains = new HashSet<>();
     for (Gauge gauge : lagging) {
       String domain = cluster.hasComparableHosts() ? gauge.host.getName() : gauge.ownerName;

@@ -1,6 +1,6 @@
 package dev.millrace.coordinator.core.cluster;
 
-import static dev.millrace.coordinator.core.cluster.Worker.Fault.INTERMITTENT;
+import static dev.millrace.coordinator.core.cluster.Fault.INTERMITTENT;
 
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.LogicalClock;
@@ -68,7 +68,7 @@ public final class LivenessMonitor {
       silent.remove(worker);
       boolean isRepeated =
           worker.getResumeMillis() > 0
-              && nowMillis - worker.getResumeMillis() < INTERMITTENT.durationMillis;
+              && nowMillis - worker.getResumeMillis() < INTERMITTENT.minPeriodMillis;
       cluster.setSilent(worker, false);
       if (recoveredWorkers.addReport(worker, nowMillis)
           >= Math.max(

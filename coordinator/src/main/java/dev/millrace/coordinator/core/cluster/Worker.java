@@ -15,22 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One registration of a worker process. A worker that reconnects gets a new instance. */
 public final class Worker extends Attachable {
-  /** A failure, as opposed to slowness, for which a connected worker is avoided. */
-  public enum Fault {
-    UNREACHABLE(60_000, "reducers cannot fetch from it"),
-    CANNOT_FETCH(60_000, "its reducers cannot fetch map output"),
-    LOCAL_FAILURE(60_000, "its disk, executor or access to storage failed"),
-    INTERMITTENT(15_000, "its heartbeats have stopped repeatedly");
-
-    final long durationMillis;
-    private final String description;
-
-    Fault(long durationMillis, String description) {
-      this.durationMillis = durationMillis;
-      this.description = description;
-    }
-  }
-
   private static final long SHUFFLE_READ_TIMEOUT_MILLIS = 1_000;
 
   private final Outbox outbox;
@@ -264,7 +248,7 @@ public final class Worker extends Attachable {
       return "its heartbeats have stopped";
     }
     if (fault != null) {
-      return fault.description;
+      return fault.getDescription();
     }
     return slowResource == null ? null : slowResource.slownessDescription;
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.cluster.Attachable;
 import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.cluster.Fault;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.view.AttemptReason;
@@ -122,15 +123,10 @@ public final class ExtraWorkGate {
       rerunCauses.put(map, cause);
       map.avoidWorker(source);
       graph.setOutputState(map, Task.OutputState.REPLACING);
-      if (source.getFault() != Worker.Fault.UNREACHABLE) {
+      if (source.getFault() != Fault.UNREACHABLE) {
         map.setNextReason(AttemptReason.SLOW_SOURCE);
       }
     }
-  }
-
-  /** Keeps a rerun from being withdrawn, because the job may not end without it. */
-  public void requireRerun(Task map) {
-    rerunCauses.remove(map);
   }
 
   /** Returns whether a map's output of {@code byteCount} bytes may be copied now. */

@@ -1,8 +1,10 @@
 package dev.millrace.coordinator.core.graph;
 
 import dev.millrace.coordinator.core.cluster.Attachable;
+import dev.millrace.coordinator.core.cluster.AvoidanceRecord;
 import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.cluster.Fault;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.protocol.message.AttemptFailure;
@@ -42,7 +44,7 @@ public final class Job extends Attachable {
   private final Stage maps;
   private final Stage reduces;
   private final DurationModel fetchDurations = new DurationModel();
-  private final Colocation colocation = new Colocation();
+  private final AvoidanceRecord avoidances = new AvoidanceRecord();
   private final Timeline timeline;
   private final AttemptTally tally = new AttemptTally();
   private final ArtifactTree artifactTree = new ArtifactTree();
@@ -108,8 +110,8 @@ public final class Job extends Attachable {
     return fetchDurations;
   }
 
-  public Colocation getColocation() {
-    return colocation;
+  public AvoidanceRecord getAvoidances() {
+    return avoidances;
   }
 
   public Timeline getTimeline() {
@@ -158,25 +160,15 @@ public final class Job extends Attachable {
 
   /** Returns false if {@code worker} is draining, too small or excluded. */
   public boolean canUseWorker(Worker worker) {
-    JobWorker jobWorker = jobWorkers.get(worker);
     return !worker.isDraining()
         && countSlots(worker) <= worker.getSlotCount()
-        && (jobWorker == null || !jobWorker.isExcluded());
+        && !avoidances.hasFault(Fault.EXCLUDED, worker);
   }
 
-  /** Returns whether a worker that it can use is connected, or may be restarting. */
-  public boolean expectsUsableWorker(Cluster cluster) {
-    return cluster.expectsUnknownWorker()
-        || streamExpectedWorkers(cluster)
-            .anyMatch(worker -> !(worker.isConnected() && worker.isDraining()));
-  }
-
-  /** Lists the workers that it can use, and the absent ones that it could use if they returned. */
-  Stream<Worker> streamExpectedWorkers(Cluster cluster) {
-    return Stream.concat(
-        cluster.getWorkers().stream().filter(this::canUseWorker),
-        cluster.getAbsentWorkers().stream()
-            .filter(worker -> countSlots(worker) <= worker.getSlotCount()));
+  /** Lists the workers that have lately left or begun to drain, and are large enough for it. */
+  public Stream<Worker> streamAbsentWorkers(Cluster cluster) {
+    return cluster.getAbsentWorkers().stream()
+        .filter(worker -> countSlots(worker) <= worker.getSlotCount());
   }
 
   public boolean isRemoved() {
@@ -247,6 +239,12 @@ public final class Job extends Attachable {
     return worker.countSlots(ledger.getRequest());
   }
 
+  /** Returns the memory that one attempt has at {@code worker}. */
+  public long getHeapBytes(Worker worker) {
+    long requestedBytes = ledger.getRequest().getTaskMemoryBytes();
+    return requestedBytes > 0 ? requestedBytes : worker.getTaskMemoryBytes();
+  }
+
   public int getHeldSlotCount() {
     return heldSlotCount;
   }
@@ -308,6 +306,7 @@ public final class Job extends Attachable {
 
   void removeJobWorker(JobWorker jobWorker) {
     jobWorkers.remove(jobWorker.getWorker());
+    avoidances.removeFault(Fault.EXCLUDED, jobWorker.getWorker().getId());
   }
 
   /** Returns whether that is a change. */

@@ -1,35 +1,17 @@
 package dev.millrace.coordinator.core.graph;
 
+import dev.millrace.coordinator.core.cluster.Fault;
 import dev.millrace.coordinator.core.cluster.Worker;
 
 /** The state of one job on one worker. It exists once the worker has been sent DefineJob. */
 public final class JobWorker {
-  private static final long MIN_BACKOFF_MILLIS = 50;
-  private static final long MAX_BACKOFF_MILLIS = 3_000;
-  private static final int MAX_BACKOFF_DOUBLINGS = 10;
-
-  private static final long MIN_EXCLUSION_MILLIS = 5_000;
-  private static final long MAX_EXCLUSION_MILLIS = 40_000;
-
   private final Job job;
   private final Worker worker;
 
-  // Both are indexed by the number of the task kind.
+  // All are indexed by the number of the task kind.
   private final int[] assignmentCounts = new int[2];
   private final int[] finishedCounts = new int[2];
-
-  /** The job's attempts that failed here since the last one that succeeded. */
-  private int consecutiveFailureCount;
-
-  private long backoffUntilMillis;
-
-  /**
-   * The worker does not share the job's paths, or cannot start any executor. Either may be
-   * temporary, so the job tries it again after this time. It is 0 unless the worker is excluded.
-   */
-  private long exclusionMillis;
-
-  private long exclusionStartMillis;
+  private final long[] successStartMillis = {-1, -1};
 
   JobWorker(Job job, Worker worker) {
     this.job = job;
@@ -54,46 +36,30 @@ public final class JobWorker {
   }
 
   public int getConsecutiveFailureCount() {
-    return consecutiveFailureCount;
+    return job.getAvoidances().countFaults(Fault.BACKOFF, worker.getId());
   }
 
   public boolean isExcluded() {
-    return exclusionMillis > 0;
-  }
-
-  /** Returns whether {@code assignment} can still show that the exclusion's cause has ended. */
-  public boolean isRetryingExclusion(Assignment assignment) {
-    return isExcluded() && assignment.getStartMillis() > exclusionStartMillis;
+    return job.getAvoidances().hasFault(Fault.EXCLUDED, worker);
   }
 
   public int countFinishedAttempts(Stage stage) {
     return finishedCounts[stage.getKind().getNumber()];
   }
 
-  public boolean acceptsAttempts(long nowMillis) {
-    return exclusionStartMillis + exclusionMillis <= nowMillis && backoffUntilMillis <= nowMillis;
+  /**
+   * Returns whether an attempt of {@code stage} that started at or after that time has succeeded.
+   */
+  public boolean hasSucceededSince(Stage stage, long startMillis) {
+    return successStartMillis[stage.getKind().getNumber()] >= startMillis;
   }
 
-  /** Backs off, so that a crash loop leaves the slots to other jobs. */
-  public void recordFailure(long nowMillis) {
-    worker.countFailure();
-    int doublings = Math.min(consecutiveFailureCount++, MAX_BACKOFF_DOUBLINGS);
-    backoffUntilMillis = nowMillis + Math.min(MIN_BACKOFF_MILLIS << doublings, MAX_BACKOFF_MILLIS);
-  }
-
-  public void markExcluded(long nowMillis) {
-    if (nowMillis >= exclusionStartMillis + exclusionMillis) {
-      exclusionMillis = Math.clamp(2 * exclusionMillis, MIN_EXCLUSION_MILLIS, MAX_EXCLUSION_MILLIS);
-    }
-    exclusionStartMillis = nowMillis;
-  }
-
-  void recordSuccess(Stage stage, long nowMillis) {
+  void recordSuccess(Assignment assignment, long nowMillis) {
     worker.countSuccess();
     job.recordSuccess(this, nowMillis);
-    consecutiveFailureCount = 0;
-    exclusionMillis = 0;
-    finishedCounts[stage.getKind().getNumber()]++;
+    int kind = assignment.getStage().getKind().getNumber();
+    finishedCounts[kind]++;
+    successStartMillis[kind] = Math.max(successStartMillis[kind], assignment.getStartMillis());
   }
 
   void addAssignments(Stage stage, int count) {

@@ -117,7 +117,7 @@ public final class ProgressTracker {
     if (!isOnSlowWorker(attempt)) {
       stage.getComputeDurations().addFinishedStep(computeMillis, sizeBytes, attempt.isCold());
     }
-    attempt.getJobWorker().recordSuccess(stage, nowMillis);
+    attempt.getJobWorker().recordSuccess(attempt.getAssignment(), nowMillis);
   }
 
   /** Counts what an attempt has read, whatever its outcome. */

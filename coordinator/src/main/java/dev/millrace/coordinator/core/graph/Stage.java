@@ -1,6 +1,7 @@
 package dev.millrace.coordinator.core.graph;
 
 import dev.millrace.coordinator.core.cluster.Attachable;
+import dev.millrace.coordinator.core.cluster.AvoidanceRecord;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.state.WinnerTable;
 import dev.millrace.protocol.message.TaskKind;
@@ -18,6 +19,7 @@ public final class Stage extends Attachable {
   private final WinnerTable winners;
   private final List<Task> tasks;
   private final PendingTasks pending = new PendingTasks();
+  private final AvoidanceRecord avoidances = new AvoidanceRecord();
 
   /** Of whole maps, or of reduces after their fetch. */
   private final DurationModel durations = new DurationModel();
@@ -61,6 +63,10 @@ public final class Stage extends Attachable {
 
   public PendingTasks getPending() {
     return pending;
+  }
+
+  public AvoidanceRecord getAvoidances() {
+    return avoidances;
   }
 
   public DurationModel getDurations() {

@@ -1,15 +1,16 @@
 package dev.millrace.coordinator.core.graph;
 
-import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.cluster.AvoidanceRecord;
+import dev.millrace.coordinator.core.cluster.Fault;
 import dev.millrace.coordinator.core.cluster.Host;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.view.AttemptReason;
+import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.log.PlannedSplit;
 import dev.millrace.protocol.log.WinnerChosen;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptResult;
-import dev.millrace.protocol.message.ShuffleSource;
 import dev.millrace.protocol.message.VerifyMode;
 import java.util.List;
 import java.util.stream.Stream;
@@ -23,6 +24,14 @@ public final class Task {
     AVAILABLE,
     /** It is available, but the map runs again because its holder is slow or unreachable. */
     REPLACING
+  }
+
+  /** How firmly the next attempt keeps from the workers that it avoids. */
+  public enum WorkerChoice {
+    PREFERRED,
+    REQUIRED,
+    /** It has waited so long that it may preempt jobs of its rank, or take an extra slot. */
+    OVERDUE
   }
 
   /** A result that still has to be confirmed by another attempt. */
@@ -44,10 +53,16 @@ public final class Task {
 
   private List<Attempt> running = List.of();
 
-  /** Workers on which the task failed or was slow, and which it therefore prefers to avoid. */
-  private List<ShuffleSource> avoidedWorkers = List.of();
+  /** Is created at its first use, because few tasks have one. */
+  private @Nullable AvoidanceRecord avoidances;
 
-  private @Nullable TriedWorkers triedWorkers;
+  private WorkerChoice workerChoice = WorkerChoice.PREFERRED;
+
+  /** The largest heap in which it has run out of memory. */
+  private long exceededHeapBytes;
+
+  /** The attempts that were lost while it required another worker. */
+  private int lostTrialCount;
 
   private OutputState outputState = OutputState.MISSING;
 
@@ -59,9 +74,6 @@ public final class Task {
   private boolean isBackupRequested;
   private boolean isPending;
   private boolean isSampled;
-
-  /** It prefers the worker of its job's {@link Colocation}. */
-  private boolean isColocated;
 
   Task(Stage stage, int index) {
     this.stage = stage;
@@ -90,10 +102,6 @@ public final class Task {
     return running;
   }
 
-  public List<ShuffleSource> getAvoidedWorkers() {
-    return avoidedWorkers;
-  }
-
   public OutputState getOutputState() {
     return outputState;
   }
@@ -113,10 +121,6 @@ public final class Task {
 
   public boolean isPending() {
     return isPending;
-  }
-
-  public boolean isColocated() {
-    return isColocated;
   }
 
   public Job getJob() {
@@ -160,42 +164,44 @@ public final class Task {
     return nextAttemptNumber;
   }
 
-  public void avoidWorker(Worker worker) {
-    avoidedWorkers =
-        Stream.concat(
-                avoidedWorkers.stream()
-                    .filter(avoided -> !avoided.getWorkerId().equals(worker.getId())),
-                Stream.of(worker.getSource()))
-            .toList();
+  public AvoidanceRecord getAvoidances() {
+    if (avoidances == null) {
+      avoidances = new AvoidanceRecord();
+    }
+    return avoidances;
   }
 
-  /** The first call makes {@link #requiresOtherWorker} true. */
-  public TriedWorkers getTriedWorkers() {
-    if (triedWorkers == null) {
-      triedWorkers = new TriedWorkers(getJob());
-    }
-    return triedWorkers;
+  public boolean hasAvoidances() {
+    return avoidances != null && !avoidances.isEmpty();
+  }
+
+  /** Makes its next attempts prefer other workers and hosts. */
+  public void avoidWorker(Worker worker) {
+    getAvoidances().addFault(Fault.DELAY, worker, 0);
+  }
+
+  public WorkerChoice getWorkerChoice() {
+    return workerChoice;
+  }
+
+  public void setWorkerChoice(WorkerChoice choice) {
+    workerChoice = choice;
   }
 
   public boolean requiresOtherWorker() {
-    return triedWorkers != null;
+    return workerChoice != WorkerChoice.PREFERRED;
   }
 
-  public void clearTriedWorkers() {
-    triedWorkers = null;
+  public long getExceededHeapBytes() {
+    return exceededHeapBytes;
   }
 
-  /** Returns false if its {@link TriedWorkers} make it wait for another worker. */
-  public boolean acceptsWorker(Worker worker, Cluster cluster) {
-    if (triedWorkers == null) {
-      return true;
-    }
-    // Elsewhere, fetches for a colocated task would keep failing.
-    Colocation colocation = getJob().getColocation();
-    boolean isColocation =
-        isColocated && colocation.isPinned() && worker.equals(colocation.getWorker());
-    return (isColocation && !triedWorkers.suspectsMachine())
-        || triedWorkers.acceptsWorker(worker, cluster);
+  public void recordExceededHeap(long heapBytes) {
+    exceededHeapBytes = Math.max(exceededHeapBytes, heapBytes);
+  }
+
+  public int getLostTrialCount() {
+    return lostTrialCount;
   }
 
   @Override
@@ -234,6 +240,7 @@ public final class Task {
         running.size() == 1
             ? List.of()
             : running.stream().filter(other -> !other.equals(attempt)).toList();
+    lostTrialCount += requiresOtherWorker() && attempt.getState() == AttemptState.LOST ? 1 : 0;
     if (running.isEmpty()) {
       isBackupRequested = false;
       nextReason = nextReason == AttemptReason.SLOW_SOURCE ? nextReason : AttemptReason.RETRY;
@@ -269,10 +276,6 @@ public final class Task {
 
   void setSampled(boolean sampled) {
     isSampled = sampled;
-  }
-
-  void markColocated() {
-    isColocated = true;
   }
 
   private static List<Attempt> appendAttempt(List<Attempt> list, Attempt attempt) {

@@ -266,9 +266,6 @@ public final class TaskGraph {
     attempt.getJob().getTally().countEnd(attempt);
     tally.countEnd(attempt);
     listeners.forEach(listener -> listener.onAttemptEnded(attempt));
-    if (state == AttemptState.FAILED || state == AttemptState.LOST) {
-      recordFailure(attempt);
-    }
     if (state == AttemptState.FAILED) {
       attempt.getJob().getTimeline().addFailure(attempt);
     }
@@ -403,14 +400,6 @@ public final class TaskGraph {
     if (!attempt.getStage().isMap() && attempt.getJob().setFetching(attempt, isFetching)) {
       listeners.forEach(listener -> listener.onFetchingChanged(attempt, isFetching));
       notifyJobChanged(attempt.getJob());
-    }
-  }
-
-  /** Keeps tasks from waiting forever for a worker on which attempts fail or are lost. */
-  private void recordFailure(Attempt attempt) {
-    Task task = attempt.getTask();
-    if (task.requiresOtherWorker()) {
-      task.getTriedWorkers().countFailure(attempt.getWorker(), clock.getActiveMillis());
     }
   }
 

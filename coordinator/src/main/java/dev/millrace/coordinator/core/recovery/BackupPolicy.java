@@ -102,7 +102,6 @@ public final class BackupPolicy {
     if (attempt.isStraggling()
         && task.needsResult()
         && !task.isBackupRequested()
-        && !task.isColocated()
         && task.getRunning().stream().allMatch(Attempt::isStraggling)) {
       gate.requestBackup(
           attempt, () -> attempt.isStraggling() || hasUsefulBackup(attempt, isSilent));

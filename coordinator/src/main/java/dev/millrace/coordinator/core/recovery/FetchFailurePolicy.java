@@ -1,11 +1,13 @@
 package dev.millrace.coordinator.core.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.millrace.coordinator.core.cluster.Attachable;
 import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.cluster.Fault;
 import dev.millrace.coordinator.core.cluster.ReportWindow;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
-import dev.millrace.coordinator.core.graph.Colocation;
 import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.ProgressMeter;
@@ -17,17 +19,16 @@ import dev.millrace.coordinator.core.shuffle.OutputHolder;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.protocol.message.FetchFailed;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * Decides from failed fetches whether the source or the reducer is at fault.
- *
- * <p>A source that several workers cannot reach, and that serves nobody, is unreachable. The {@link
- * SlowSourcePolicy} may then replace its outputs, and after a timeout this policy does so at any
- * cost. A reducer that is stuck alone is moved, and if that does not help, the source's maps rerun.
- * Tasks that keep being escalated join the job's {@link Colocation}, so every job ends.
+ * Confines a job to its largest {@link ConnectedGroup} of workers once fetches keep failing.
+ * Reducers outside the group move, and the outputs that it cannot fetch are replaced. An outsider
+ * is tried again after a period that doubles, so a healed network is used and every job ends.
  *
  * <p>A saturated cluster also delays fetches, and every reaction adds load. So only a reducer that
  * receives nothing is stuck, and its timeout is longer while the source serves others or either
@@ -35,33 +36,21 @@ import java.util.Set;
  */
 public final class FetchFailurePolicy {
   private static final int QUORUM = 3;
-  private static final int MIN_QUORUM = 2;
   private static final long REPORT_WINDOW_MILLIS = 3_000;
   private static final long MIN_FAILURE_MILLIS = 900;
   private static final long MIN_STUCK_MILLIS = 3_500;
   private static final long BUSY_STUCK_MILLIS = 60_000;
-  private static final long UNREACHABLE_TIMEOUT_MILLIS = 8_000;
-  private static final int MAX_REDUCER_MOVES = 2;
-  private static final int MAX_RERUNS_BEFORE_COLOCATION = 2;
 
-  /** A reducer that fails on more sources than this, and on most workers, is not counted. */
-  private static final int MAX_FAILING_SOURCES = 2;
+  private record Failure(Attempt reducer, Worker source, ReportWindow reports) {}
 
   private static final class JobFailures {
     /** For each fetching reducer, its reports by the ID of the source. */
-    private final Map<Attempt, Map<String, ReportWindow>> reportsByReducer = new HashMap<>();
+    private final Map<Attempt, Map<String, ReportWindow>> reportsByReducer = new LinkedHashMap<>();
 
-    /** How often a stuck fetch has moved a reduce, or has discarded a map's output. */
-    private final Map<Task, Integer> escalationCounts = new HashMap<>();
-
-    private int getEscalationCount(Task task) {
-      return escalationCounts.getOrDefault(task, 0);
-    }
-
-    /** Returns the new count. */
-    private int countEscalation(Task task) {
-      return escalationCounts.merge(task, 1, Integer::sum);
-    }
+    private final ConnectedGroup group = new ConnectedGroup();
+    private Set<Worker> outsiders = Set.of();
+    private boolean hasConfirmedFailure;
+    private long lastUpdateMillis;
   }
 
   private static final Attachable.Key<JobFailures> FAILURES =
@@ -107,23 +96,6 @@ public final class FetchFailurePolicy {
         : Set.of();
   }
 
-  /** Returns for how long a source has been known to be unreachable, or 0. */
-  long getUnreachableMillis(Worker source) {
-    ReportWindow reporters = source.getAttachment(REPORTERS);
-    return !reporters.isEmpty() && source.getFault() == Worker.Fault.UNREACHABLE
-        ? MIN_FAILURE_MILLIS + reporters.getDurationMillis(clock.getActiveMillis())
-        : 0;
-  }
-
-  /** Clears the fault of an unreachable source that has served since its failures stopped. */
-  public void onHeartbeat(Worker source) {
-    ReportWindow reporters = source.getAttachment(REPORTERS);
-    if (!reporters.isEmpty() && source.hasDeliveredSince(reporters.getLastReportMillis() + 1)) {
-      reporters.clear();
-      cluster.clearFault(source, Worker.Fault.UNREACHABLE);
-    }
-  }
-
   public void onFetchFailed(Worker worker, FetchFailed report) {
     reportCount++;
     Attempt reducer = graph.findAttempt(worker, report.getReporter());
@@ -132,115 +104,183 @@ public final class FetchFailurePolicy {
       return;
     }
     Job job = reducer.getJob();
-    OutputHolder holder = catalog.findHolder(job, source);
-    if (holder == null
-        || holder.listOutputs().stream().allMatch(output -> output.task().needsResult())) {
+    if (!hasNeededOutput(job, source)) {
       return;
     }
     long nowMillis = clock.getActiveMillis();
     JobFailures failures = job.getAttachment(FAILURES);
-    ReportWindow ownReports =
+    ReportWindow reports =
         failures
             .reportsByReducer
-            .computeIfAbsent(reducer, _ -> new HashMap<>())
+            .computeIfAbsent(reducer, _ -> new LinkedHashMap<>())
             .computeIfAbsent(source.getId(), _ -> new ReportWindow(REPORT_WINDOW_MILLIS));
-    ownReports.addReport(worker, nowMillis);
-    if (source.isSilent()) {
-      return; // The liveness monitor decides whether it is lost.
-    }
-    ProgressMeter meter = reducer.getProgress();
-    long failingMillis = ownReports.getDurationMillis(nowMillis);
-    long stalledMillis = Math.min(failingMillis, nowMillis - meter.getLastReceiptMillis());
-    boolean isBusy =
-        source.hasDeliveredSince(nowMillis - MIN_FAILURE_MILLIS)
-            || source.getHost().hasSaturatedDisk()
-            || worker.getHost().hasSaturatedDisk();
-    String message = "Cannot fetch from worker " + source.getId() + ": " + report.getMessage();
-    if (!isBusy && failingMillis >= MIN_FAILURE_MILLIS && isConfirmedByQuorum(reducer, source)) {
-      if (getUnreachableMillis(source) >= UNREACHABLE_TIMEOUT_MILLIS) {
-        replaceOutputs(holder, false, message);
-      }
-    } else if (stalledMillis
-        >= Math.max(
-            isBusy ? BUSY_STUCK_MILLIS : MIN_STUCK_MILLIS, meter.getStepMillis(nowMillis) / 2)) {
-      ownReports.clear();
-      escalateStuckFetch(reducer, holder, message);
-    }
+    reports.addReport(worker, nowMillis);
+    failures.hasConfirmedFailure |=
+        !source.isSilent() // The liveness monitor decides whether it is lost.
+            && (isOutside(job, worker)
+                || isOutside(job, source)
+                || isStuck(reducer, source, reports, MIN_STUCK_MILLIS)
+                || (isStuck(reducer, source, reports, MIN_FAILURE_MILLIS)
+                    && source.getAttachment(REPORTERS).addReport(worker, nowMillis) >= QUORUM));
   }
 
-  private boolean isConfirmedByQuorum(Attempt reducer, Worker source) {
-    Job job = reducer.getJob();
-    boolean countsTowardQuorum =
-        reducer.getWorker().getFault() != Worker.Fault.CANNOT_FETCH
-            && getFailingSources(reducer).size()
-                <= Math.max(MAX_FAILING_SOURCES, cluster.getWorkerCount() / 2);
-    int quorum =
-        Math.clamp(
-            Math.min(catalog.countFetchingWorkers(job), cluster.getWorkerCount() - 1),
-            MIN_QUORUM,
-            QUORUM);
-    return countsTowardQuorum
-        && !source.equals(job.getColocation().getWorker())
-        && source.getAttachment(REPORTERS).addReport(reducer.getWorker(), clock.getActiveMillis())
-            >= quorum
-        && cluster.reportFault(source, Worker.Fault.UNREACHABLE);
-  }
-
-  private void escalateStuckFetch(Attempt reducer, OutputHolder holder, String message) {
-    JobFailures failures = reducer.getJob().getAttachment(FAILURES);
-    Colocation colocation = reducer.getJob().getColocation();
-    Worker colocationWorker = colocation.getWorker();
-    Task task = reducer.getTask();
-    if (holder.getWorker().equals(reducer.getWorker())) {
-      // It cannot reach its own shuffle server, so it is of no use for colocation either.
-      if (reducer.getWorker().equals(colocationWorker)) {
-        colocation.setWorker(null);
-      }
-      replaceOutputs(holder, false, message);
-    } else if (holder.getWorker().equals(colocationWorker) && holder.getWorker().isUsable()) {
-      colocation.addTask(task, clock.getActiveMillis());
-      graph.cancelAssignment(reducer.getAssignment(), AttemptState.PREEMPTED, message);
-    } else if (!task.isColocated()
-        && failures.getEscalationCount(task)
-            < Math.min(MAX_REDUCER_MOVES, cluster.getWorkerCount() - 1)) {
-      task.avoidWorker(reducer.getWorker());
-      if (getFailingSources(reducer).size() > MAX_FAILING_SOURCES) {
-        failures.countEscalation(task);
-        cluster.reportFault(reducer.getWorker(), Worker.Fault.CANNOT_FETCH);
-      } else {
-        // If it fails again, the source is at fault.
-        failures.escalationCounts.put(task, MAX_REDUCER_MOVES);
-      }
-      graph.cancelAssignment(reducer.getAssignment(), AttemptState.PREEMPTED, message);
-    } else {
-      // The first time, the maps rerun in parallel on any other worker.
-      boolean colocates =
-          failures.countEscalation(task) > MAX_REDUCER_MOVES + 1
-              && holder.listOutputs().stream()
-                  .anyMatch(output -> failures.getEscalationCount(output.task()) > 0);
-      if (colocates && (colocationWorker == null || !colocationWorker.isUsable())) {
-        colocation.setWorker(reducer.getWorker());
-      }
-      replaceOutputs(holder, colocates || task.isColocated(), message);
-    }
-  }
-
-  private void replaceOutputs(OutputHolder holder, boolean colocates, String message) {
-    Job job = holder.getJob();
+  /** Chooses the job's group again, after a confirmed failure and at intervals. */
+  public void updateGroup(Job job) {
     JobFailures failures = job.getAttachment(FAILURES);
-    cluster.reportFault(holder.getWorker(), Worker.Fault.UNREACHABLE);
+    long nowMillis = clock.getActiveMillis();
+    if (!failures.hasConfirmedFailure
+        && (failures.outsiders.isEmpty()
+            || nowMillis - failures.lastUpdateMillis < MIN_FAILURE_MILLIS)) {
+      return;
+    }
+    // Only the failures of the next period of avoidance count against a worker.
+    Set<Worker> previous = failures.outsiders;
+    failures.group.removeFailures(
+        worker -> !worker.isConnected() || (previous.contains(worker) && !isOutside(job, worker)));
+    List<Failure> current = failures.hasConfirmedFailure ? listCurrentFailures(job) : List.of();
+    failures.hasConfirmedFailure = false;
+    failures.lastUpdateMillis = nowMillis;
+    current.stream()
+        .filter(failure -> !failure.reducer.getWorker().equals(failure.source))
+        .forEach(failure -> failures.group.addFailure(failure.reducer.getWorker(), failure.source));
+    failures.outsiders = selectOutsiders(job);
+    for (Worker worker : previous) {
+      if (!failures.outsiders.contains(worker) && isOutside(job, worker)) {
+        job.getAvoidances().removeFault(Fault.UNREACHABLE, worker.getId());
+        cluster.clearFault(worker, Fault.UNREACHABLE);
+      }
+    }
+    for (Worker worker : failures.outsiders) {
+      if (!isOutside(job, worker)) {
+        job.getAvoidances().addFault(Fault.UNREACHABLE, worker, nowMillis);
+        cluster.reportFault(worker, Fault.UNREACHABLE);
+      }
+    }
+    current.forEach(this::resolveFailure);
+  }
 
+  private List<Failure> listCurrentFailures(Job job) {
+    List<Failure> current = new ArrayList<>();
+    for (var reducerReports : job.getAttachment(FAILURES).reportsByReducer.entrySet()) {
+      Attempt reducer = reducerReports.getKey();
+      Worker worker = reducer.getWorker();
+      for (var entry : reducerReports.getValue().entrySet()) {
+        Worker source = cluster.findWorker(entry.getKey());
+        ReportWindow reports = entry.getValue();
+        if (source != null
+            && !source.isSilent()
+            && reducer.isFetching()
+            && clock.getActiveMillis() - reports.getLastReportMillis() <= REPORT_WINDOW_MILLIS
+            && (isOutside(job, worker)
+                || isOutside(job, source)
+                || !isBusy(worker, source)
+                || isStuck(reducer, source, reports, MIN_STUCK_MILLIS))) {
+          current.add(new Failure(reducer, source, reports));
+        }
+      }
+    }
+    return current;
+  }
+
+  private Set<Worker> selectOutsiders(Job job) {
+    return job.getAttachment(FAILURES)
+        .group
+        .selectOutsiders(
+            cluster.getSlotCount(),
+            Math.max(QUORUM, catalog.countFetchingWorkers(job)),
+            worker -> !job.canUseWorker(worker) ? 2 : keepsFailing(job, worker) ? 1 : 0,
+            worker -> isOutside(job, worker) ? 2 : hasNeededOutput(job, worker) ? 0 : 1);
+  }
+
+  private static boolean keepsFailing(Job job, Worker worker) {
+    return job.getMaps().getAvoidances().hasFault(Fault.BROKEN, worker)
+        || job.getReduces().getAvoidances().hasFault(Fault.BROKEN, worker)
+        || job.getAvoidances().countFaults(Fault.BACKOFF, worker.getId())
+            >= WorkerRanking.MIN_SERIES_LENGTH;
+  }
+
+  private void resolveFailure(Failure failure) {
+    Attempt reducer = failure.reducer;
+    Job job = reducer.getJob();
+    Worker source = failure.source;
+    if (!reducer.isRunning()) {
+      return;
+    }
+    String message = "Cannot fetch from worker " + source.getId();
+    boolean isStuck = isStuck(reducer, source, failure.reports, MIN_STUCK_MILLIS);
+    if (isOutside(job, reducer.getWorker()) && !isOutside(job, source)) {
+      if (isStuck) {
+        reducer
+            .getGroupMembers()
+            .forEach(member -> avoidWorker(member.getTask(), member.getWorker()));
+        graph.cancelAssignment(reducer.getAssignment(), AttemptState.PREEMPTED, message);
+      }
+    } else if (hasNeededOutput(job, source)
+        && isStuck(reducer, source, failure.reports, MIN_FAILURE_MILLIS)) {
+      replaceOutputs(requireNonNull(catalog.findHolder(job, source)), isStuck, message);
+    }
+  }
+
+  /** A task that requires another worker may leave the group, but only once for each outsider. */
+  private void avoidWorker(Task task, Worker worker) {
+    Fault fault = task.requiresOtherWorker() ? Fault.TASK_FAILURE : Fault.DELAY;
+    task.getAvoidances().addFault(fault, worker, clock.getActiveMillis());
+  }
+
+  private boolean isOutside(Job job, Worker worker) {
+    return job.getAvoidances().isActive(Fault.UNREACHABLE, worker, clock.getActiveMillis());
+  }
+
+  private boolean isBusy(Worker worker, Worker source) {
+    return source.hasDeliveredSince(clock.getActiveMillis() - MIN_FAILURE_MILLIS)
+        || source.getHost().hasSaturatedDisk()
+        || worker.getHost().hasSaturatedDisk();
+  }
+
+  /** Waits for as long as the reducer has fetched, because a reaction may discard that work. */
+  private boolean isStuck(Attempt reducer, Worker source, ReportWindow reports, long minMillis) {
+    long nowMillis = clock.getActiveMillis();
+    ProgressMeter meter = reducer.getProgress();
+    boolean isKnown =
+        isOutside(reducer.getJob(), source) || isOutside(reducer.getJob(), reducer.getWorker());
+    long timeoutMillis =
+        isBusy(reducer.getWorker(), source) && !isKnown
+            ? BUSY_STUCK_MILLIS
+            : Math.clamp(
+                meter.getStepMillis(meter.getLastReceiptMillis()), minMillis, BUSY_STUCK_MILLIS);
+    return Math.min(reports.getDurationMillis(nowMillis), nowMillis - meter.getLastReceiptMillis())
+        >= timeoutMillis;
+  }
+
+  /** Returns whether {@code source} has an output that is not being replaced already. */
+  private boolean hasNeededOutput(Job job, Worker source) {
+    OutputHolder holder = catalog.findHolder(job, source);
+    return holder != null
+        && holder.listOutputs().stream().anyMatch(output -> !output.task().needsResult());
+  }
+
+  /** Unless {@code isRequired}, the reruns take only idle capacity. */
+  private void replaceOutputs(OutputHolder holder, boolean isRequired, String message) {
+    Job job = holder.getJob();
+    Worker source = holder.getWorker();
+    cluster.reportFault(source, Fault.UNREACHABLE);
     for (MapOutputReplica output : holder.listOutputs()) {
       Task map = output.task();
-      if (failures.countEscalation(map) > MAX_RERUNS_BEFORE_COLOCATION || colocates) {
-        job.getColocation().addTask(map, clock.getActiveMillis());
+      boolean hasReturned = map.getAvoidances().hasFault(Fault.DELAY, source);
+      if (map.needsResult() || (!hasReturned && catalog.trySwitchToCopy(output, message))) {
+        map.avoidWorker(source);
+        continue;
       }
-      map.avoidWorker(holder.getWorker());
-      gate.requireRerun(map);
-      if (job.getLedger().hasNondeterministicMaps()) {
-        catalog.loseOutput(output, message); // A different version is accepted only for a lost one.
-      } else if (!catalog.trySwitchToCopy(output, message)) {
-        graph.setOutputState(map, Task.OutputState.REPLACING);
+      boolean isNondeterministic = job.getLedger().hasNondeterministicMaps();
+      if (isRequired) {
+        avoidWorker(map, source);
+        if (isNondeterministic) { // A different version is accepted only for a lost one.
+          catalog.loseOutput(output, message);
+        } else {
+          graph.setOutputState(map, Task.OutputState.REPLACING);
+        }
+      } else if (!isNondeterministic && !map.requiresOtherWorker()) {
+        gate.requestRerun(map, source, /* ignoresLoad= */ false, () -> isOutside(job, source));
       }
     }
   }

@@ -1,16 +1,19 @@
 package dev.millrace.coordinator.core.recovery;
 
 import dev.millrace.coordinator.core.cluster.Attachable;
+import dev.millrace.coordinator.core.cluster.AvoidanceRecord;
 import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.cluster.Fault;
 import dev.millrace.coordinator.core.cluster.Stopwatch;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Assignment;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.JobWorker;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
-import dev.millrace.coordinator.core.graph.TriedWorkers;
+import dev.millrace.coordinator.core.recovery.WorkerRanking.Rank;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.AttemptState;
@@ -19,20 +22,19 @@ import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.InputRange;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Stream;
 
-/** Decides what a failed attempt costs its task, its worker and its job. */
+/**
+ * Decides what a failed attempt costs its task, its worker and its job. A failure belongs to the
+ * worker if the task succeeds elsewhere. A task therefore fails its job only once the machines
+ * cannot explain its failures; see {@code journal/decisions/fault-attribution.md}.
+ */
 public final class RetryPolicy {
-  private static final int SUSPECT_STORAGE_FAILURES = 3;
-
   /**
-   * A signal or a write to a job's file is not the task's fault, unless it follows the task around.
+   * A signal, a refusal or a write to a job's file is not the task's fault, unless it follows the
+   * task around.
    */
   private static final int FREE_AMBIGUOUS_FAILURES = 8;
 
@@ -40,16 +42,8 @@ public final class RetryPolicy {
   private static final int FREE_WORKER_FAULTS = 50;
   private static final long FREE_WORKER_FAULT_MILLIS = 1_800_000;
 
-  /** Refusals of storage fail a job from this many workers on, if it has more. */
-  private static final int MIN_REFUSING_WORKERS = 8;
-
   /** Filling a heap takes long, and a task that has done it twice will do it again. */
   private static final int MAX_MEMORY_FAILURES = 2;
-
-  // How long a job waits for a worker that shares its paths. The second applies if one has run a
-  // task, or may be restarting.
-  private static final long UNSHARED_TIMEOUT_MILLIS = 3_000;
-  private static final long UNSHARED_AFTER_PROGRESS_TIMEOUT_MILLIS = 120_000;
 
   /**
    * How long a task waits for other workers whose slots all belong to other jobs of at least its
@@ -57,11 +51,13 @@ public final class RetryPolicy {
    */
   private static final long OTHER_WORKER_TIMEOUT_MILLIS = 20_000;
 
-  /** How long a job waits for a worker with enough memory. */
-  private static final long OVERSIZED_TIMEOUT_MILLIS = 10_000;
-
   private static final class TaskFailures {
-    private final List<Worker> refusedWorkers = new ArrayList<>();
+    /** When the first attempt started that the task or its machine failed. */
+    private long firstStartMillis = Long.MAX_VALUE;
+
+    /** For how long all such attempts have run. */
+    private long totalMillis;
+
     private int ambiguousCount;
     private int memoryCount;
     private int workerFaultCount;
@@ -70,17 +66,6 @@ public final class RetryPolicy {
 
   private final class JobFailures {
     private final Map<Task, TaskFailures> failuresByTask = new HashMap<>();
-    private final Set<String> refusedWorkerIds = new HashSet<>();
-    private String unsharedMessage = "";
-
-    /** A worker that has restarted during the job may still be mounting its file systems. */
-    private boolean hasSeenAbsentWorker;
-
-    /** Runs while every worker is known to lack the job's paths. */
-    private final Stopwatch unsharedWait = new Stopwatch(clock);
-
-    /** Runs while no worker has been seen to hold the job's task memory. */
-    private final Stopwatch oversizedWait = new Stopwatch(clock);
 
     /** Runs while the job's next task requires another worker. */
     private final Stopwatch otherWorkerWait = new Stopwatch(clock);
@@ -90,36 +75,65 @@ public final class RetryPolicy {
   private final LogicalClock clock;
   private final Cluster cluster;
   private final TaskGraph graph;
+  private final UnusableWorkersPolicy unusableWorkers;
   private final Attachable.Key<JobFailures> failuresKey = new Attachable.Key<>(JobFailures::new);
 
-  public RetryPolicy(Outbox outbox, LogicalClock clock, Cluster cluster, TaskGraph graph) {
+  public RetryPolicy(
+      Outbox outbox,
+      LogicalClock clock,
+      Cluster cluster,
+      TaskGraph graph,
+      UnusableWorkersPolicy unusableWorkers) {
     this.outbox = outbox;
     this.clock = clock;
     this.cluster = cluster;
     this.graph = graph;
-  }
-
-  public void addSubmittedJob(Job job) {
-    job.getAttachment(failuresKey).oversizedWait.setRunning(cluster.getWorkerCount() == 0);
+    this.unusableWorkers = unusableWorkers;
   }
 
   public void addRecoveredJob(Job job) {
-    job.getMaps().getTasks().forEach(RetryPolicy::restrictLastAttempt);
-    job.getReduces().getTasks().forEach(RetryPolicy::restrictLastAttempt);
+    for (Stage stage : List.of(job.getMaps(), job.getReduces())) {
+      for (Task task : stage.getTasks()) {
+        getSpentAttempts(task)
+            .getHostsByWorkerIdMap()
+            .forEach((id, host) -> task.getAvoidances().addFault(Fault.TASK_FAILURE, id, host, 0));
+        restrictLastAttempt(task);
+      }
+    }
   }
 
-  /** A success shows that storage's earlier refusals of the task were faults of their workers. */
+  /** Clears the faults that a successful attempt refutes. */
+  public void onSuccess(Attempt attempt) {
+    String workerId = attempt.getWorker().getId();
+    cluster.clearFault(attempt.getWorker(), Fault.LOCAL_FAILURE);
+    attempt.getJob().getAvoidances().removeFault(Fault.BACKOFF, workerId);
+    attempt.getJob().getAvoidances().removeFault(Fault.EXCLUDED, workerId);
+    attempt.getStage().getAvoidances().removeFault(Fault.TASK_FAILURE, workerId);
+    attempt.getStage().getAvoidances().removeFault(Fault.BROKEN, workerId);
+  }
+
+  /** A result shows that the task's failures belong to those workers that keep failing. */
   void onResultAccepted(Attempt attempt) {
-    attempt.getTask().clearTriedWorkers();
-    restrictLastAttempt(attempt.getTask()); // It may run again, if its result is lost or verified.
-    TaskFailures failures =
-        attempt.getJob().getAttachment(failuresKey).failuresByTask.get(attempt.getTask());
-    if (failures != null) {
-      failures.refusedWorkers.stream()
-          .filter(worker -> worker.isConnected() && !worker.equals(attempt.getWorker()))
-          .forEach(worker -> cluster.reportFault(worker, Worker.Fault.LOCAL_FAILURE));
-      failures.refusedWorkers.clear();
+    Task task = attempt.getTask();
+    if (!task.hasAvoidances()) {
+      return;
     }
+    AvoidanceRecord avoidances = attempt.getStage().getAvoidances();
+    task.getAvoidances().removeFault(Fault.TASK_FAILURE, attempt.getWorker().getId());
+    for (AvoidanceRecord.Entry failed : task.getAvoidances().listEntries(Fault.TASK_FAILURE)) {
+      String workerId = failed.workerId();
+      if (avoidances.countFaults(Fault.TASK_FAILURE, workerId) > 1
+          && avoidances.countFaults(Fault.BROKEN, workerId) == 0) {
+        avoidances.addFault(Fault.BROKEN, workerId, failed.hostName(), clock.getActiveMillis());
+        outbox.logWarning(
+            "Job %s avoids worker %s: %s"
+                .formatted(
+                    task.getJob().getLedger().getId(), workerId, Fault.BROKEN.getDescription()));
+      }
+    }
+    // It may run again, if its result is lost or verified.
+    task.setWorkerChoice(Task.WorkerChoice.PREFERRED);
+    restrictLastAttempt(task);
   }
 
   /** Ends a running attempt that reported {@code failure}. This may end the job. */
@@ -131,43 +145,40 @@ public final class RetryPolicy {
       return;
     }
     graph.endAttempt(attempt, AttemptState.FAILED, failure.getCause() + ": " + message);
-    attempt.getJobWorker().recordFailure(clock.getActiveMillis());
+    attempt.getWorker().countFailure();
+    job.getAvoidances().addFault(Fault.BACKOFF, attempt.getWorker(), clock.getActiveMillis());
 
     switch (failure.getCause()) {
-      case MEMORY_LIMIT -> {
-        if (++getTaskFailures(attempt).memoryCount < MAX_MEMORY_FAILURES) {
-          spendAttempt(attempt, message);
-        } else {
-          failJob(attempt, "ran out of memory twice, last", message);
-        }
-      }
-      case USER_CODE, EXECUTOR_EXIT, SCRATCH_LIMIT, NO_PROGRESS, UNRECOGNIZED -> {
-        // A concurrent attempt may have left only the last one, which belongs to another worker.
-        Task task = attempt.getTask();
-        if (!isOnLastAttempt(task) || task.acceptsWorker(attempt.getWorker(), cluster)) {
-          spendAttempt(attempt, message);
-        }
-      }
+      case MEMORY_LIMIT -> onMemoryFailure(attempt, message);
+      case USER_CODE, EXECUTOR_EXIT, SCRATCH_LIMIT, NO_PROGRESS, UNRECOGNIZED ->
+          onTaskFailure(attempt, message);
       case EXECUTOR_KILLED, ARTIFACT_MODIFIED -> countAmbiguousFailure(attempt, message);
       case RESOURCE_ERROR -> {
-        attempt.getTask().getTriedWorkers().addFailedWorker(attempt.getWorker());
+        requireOtherWorker(attempt.getTask());
         countAmbiguousFailure(attempt, message);
       }
-      case STORAGE_REFUSED -> onStorageRefusal(attempt, message);
+      case STORAGE_REFUSED -> { // A worker's mount or configuration can cause any refusal.
+        requireOtherWorker(attempt.getTask());
+        recordTaskFailure(attempt);
+        if (isFaultOfTask(attempt, FREE_AMBIGUOUS_FAILURES)) {
+          job.getListener().onUnreadableInput(message);
+        }
+      }
       case INVALID_JOB -> job.getListener().onUnreadableInput(message);
       case INPUT_CHANGED -> onInputChanged(attempt, message);
       case PATH_NOT_SHARED -> {
-        excludeWorker(attempt, message);
+        unusableWorkers.excludeWorker(attempt, message);
         job.getListener().onStagingUnreachable();
       }
       case STORAGE_UNAVAILABLE -> {
         // The failure is null if an attempt has succeeded elsewhere since the previous one.
         if (job.getInfrastructureFailure() == null
-            && attempt.getJobWorker().getConsecutiveFailureCount() >= SUSPECT_STORAGE_FAILURES) {
-          cluster.reportFault(attempt.getWorker(), Worker.Fault.LOCAL_FAILURE);
+            && attempt.getJobWorker().getConsecutiveFailureCount()
+                >= WorkerRanking.MIN_SERIES_LENGTH) {
+          cluster.reportFault(attempt.getWorker(), Fault.LOCAL_FAILURE);
         }
         // The workers that the task avoids may be the only ones that reach storage.
-        if (!attempt.getTask().getAvoidedWorkers().isEmpty()) {
+        if (attempt.getTask().hasAvoidances()) {
           attempt.getTask().avoidWorker(attempt.getWorker());
         }
         job.recordInfrastructureFailure(failure);
@@ -175,39 +186,14 @@ public final class RetryPolicy {
       }
       case WORKER_FAULT -> {
         job.recordInfrastructureFailure(failure);
-        cluster.reportFault(attempt.getWorker(), Worker.Fault.LOCAL_FAILURE);
         countWorkerFault(attempt, message);
       }
       case NO_EXECUTOR -> {
         job.recordInfrastructureFailure(failure);
-        excludeWorker(attempt, message);
+        unusableWorkers.excludeWorker(attempt, message);
       }
       case CANCELLED -> {} // The worker is shutting down.
       case GROUP_ABORTED -> {}
-    }
-  }
-
-  /** Fails a job that has excluded every connected worker for some time. */
-  public void checkPathsShared(Job job) {
-    JobFailures failures = job.getAttachment(failuresKey);
-    failures.hasSeenAbsentWorker |=
-        cluster.getAbsentWorkers().stream().anyMatch(worker -> !worker.isConnected());
-    failures.unsharedWait.setRunning(
-        job.excludesAllWorkers(cluster)
-            && !job.getLedger().isComplete()
-            && !job.getListener().isStagingUnavailable());
-    long elapsedMillis = failures.unsharedWait.getElapsedMillis();
-    if (elapsedMillis > UNSHARED_TIMEOUT_MILLIS
-        && (elapsedMillis > UNSHARED_AFTER_PROGRESS_TIMEOUT_MILLIS
-            || !(job.hasResult()
-                || failures.hasSeenAbsentWorker
-                || job.expectsUsableWorker(cluster)
-                || job.getListener().mayPathsReturn()))
-        && Stream.of(job.getMaps(), job.getReduces())
-            .flatMap(stage -> stage.getRunning().stream())
-            .noneMatch(
-                attempt -> attempt.getJobWorker().isRetryingExclusion(attempt.getAssignment()))) {
-      job.getListener().onFailure("No worker can run the job. " + failures.unsharedMessage);
     }
   }
 
@@ -220,13 +206,13 @@ public final class RetryPolicy {
     if (next == null || wait.getElapsedMillis() <= OTHER_WORKER_TIMEOUT_MILLIS) {
       return;
     }
-    TriedWorkers tried = next.getTriedWorkers();
-    if (!tried.hasStoppedWaiting()
+    WorkerRanking ranking = rankWorkers(next);
+    if (next.getWorkerChoice() == Task.WorkerChoice.REQUIRED
         && cluster.getWorkers().stream()
             .filter(job::canUseWorker)
-            .filter(worker -> tried.isUntried(worker, cluster))
+            .filter(ranking::acceptsWorker)
             .allMatch(worker -> isHeldByOtherJobs(worker, job))) {
-      tried.stopWaiting();
+      next.setWorkerChoice(Task.WorkerChoice.OVERDUE);
     }
   }
 
@@ -243,33 +229,26 @@ public final class RetryPolicy {
     return heldCount + job.countSlots(worker) > worker.getSlotCount();
   }
 
-  /** Fails a job that was admitted before any worker had registered, if none can hold a task. */
-  public void checkTaskMemory(Job job) {
-    Stopwatch wait = job.getAttachment(failuresKey).oversizedWait;
-    if (!wait.isRunning()) {
-      return;
-    }
-    String refusal = cluster.findMemoryRefusal(job.getLedger().getRequest());
-    if (cluster.getWorkerCount() == 0) {
-      wait.restart();
-    } else if (refusal == null) {
-      wait.setRunning(false);
-    } else if (wait.getElapsedMillis() > OVERSIZED_TIMEOUT_MILLIS) {
-      job.getListener().onFailure(refusal);
-    }
+  /** Charges one attempt that no machine can explain, and fails the job at the limit. */
+  void spendAttempt(Attempt attempt, String message) {
+    attempt.getTask().avoidWorker(attempt.getWorker());
+    spendAttempt(attempt, message, /* isFaultOfTask= */ true);
   }
 
-  /** Charges one attempt to the task's retry limit, and fails the job at the limit. */
-  void spendAttempt(Attempt attempt, String message) {
+  private void onTaskFailure(Attempt attempt, String message) {
+    recordTaskFailure(attempt);
+    spendAttempt(attempt, message, isFaultOfTask(attempt, getMaxAttempts(attempt.getTask())));
+  }
+
+  private void spendAttempt(Attempt attempt, String message, boolean isFaultOfTask) {
     Task task = attempt.getTask();
-    AttemptSpent previous = task.getStage().getWinners().getSpentAttempts(task.getIndex());
+    AttemptSpent previous = getSpentAttempts(task);
     int spentCount = previous.getSpentCount() + 1;
-    if (spentCount >= attempt.getJob().getLedger().getRequest().getMaxAttempts()) {
+    if (isFaultOfTask && spentCount - countFailuresOfBrokenWorkers(task) >= getMaxAttempts(task)) {
       failJob(
           attempt, spentCount == 1 ? "failed" : "failed " + spentCount + " times, last", message);
       return;
     }
-    task.avoidWorker(attempt.getWorker());
     Worker worker = attempt.getWorker();
     outbox.appendRecord(
         LogRecord.newBuilder()
@@ -281,23 +260,108 @@ public final class RetryPolicy {
     restrictLastAttempt(task);
   }
 
-  /** Keeps a task whose next failure would fail its job from the workers on which it has failed. */
-  private static void restrictLastAttempt(Task task) {
-    AttemptSpent spent = task.getStage().getWinners().getSpentAttempts(task.getIndex());
-    if (spent.getHostsByWorkerIdCount() > 0 && isOnLastAttempt(task)) {
-      task.getTriedWorkers().restrictLastAttempt(spent.getHostsByWorkerIdMap());
+  /** Records a failure that either the task or its machine has caused. */
+  private void recordTaskFailure(Attempt attempt) {
+    long nowMillis = clock.getActiveMillis();
+    AvoidanceRecord stageAvoidances = attempt.getStage().getAvoidances();
+    attempt.getTask().getAvoidances().addFault(Fault.TASK_FAILURE, attempt.getWorker(), nowMillis);
+    stageAvoidances.addFault(Fault.TASK_FAILURE, attempt.getWorker(), nowMillis);
+    if (stageAvoidances.hasFault(Fault.BROKEN, attempt.getWorker())) {
+      stageAvoidances.addFault(Fault.BROKEN, attempt.getWorker(), nowMillis);
+    }
+    TaskFailures failures = getTaskFailures(attempt);
+    failures.firstStartMillis =
+        Math.min(failures.firstStartMillis, attempt.getAssignment().getStartMillis());
+    failures.totalMillis += attempt.getEndEpochMillis() - attempt.getStartEpochMillis();
+  }
+
+  /**
+   * Returns whether every worker that could refute the task's failures has been tried, or enough of
+   * them: {@code proofCount} failures were on workers that have succeeded meanwhile, or further
+   * trials would cost too much.
+   */
+  private boolean isFaultOfTask(Attempt attempt, int proofCount) {
+    Task task = attempt.getTask();
+    WorkerRanking ranking = rankWorkers(task);
+    if (task.getStage().getAvoidances().hasFault(Fault.BROKEN, attempt.getWorker())) {
+      return !ranking.expectsWorkerBefore(Rank.BROKEN);
+    }
+    if (ranking.hasExhaustedTrials() || !ranking.expectsWorkerBefore(Rank.FAILING)) {
+      return true;
+    }
+    TaskFailures failures = getTaskFailures(attempt);
+    int provenCount = 0;
+    for (AvoidanceRecord.Entry failed : task.getAvoidances().listEntries(Fault.TASK_FAILURE)) {
+      Worker worker = cluster.findWorker(failed.workerId());
+      JobWorker jobWorker = worker == null ? null : task.getJob().findJobWorker(worker);
+      if (jobWorker != null
+          && jobWorker.hasSucceededSince(task.getStage(), failures.firstStartMillis)) {
+        provenCount += failed.count();
+      }
+    }
+    // A repetition on one worker, as by a concurrent attempt, is no trial of another.
+    return task.getAvoidances().countFaults(Fault.TASK_FAILURE, attempt.getWorker().getId()) == 1
+        && (provenCount >= proofCount || failures.totalMillis > Cluster.RESTART_TIMEOUT_MILLIS);
+  }
+
+  /** Returns 0 if no other workers are left, so that the job ends. */
+  private int countFailuresOfBrokenWorkers(Task task) {
+    AvoidanceRecord stageAvoidances = task.getStage().getAvoidances();
+    int failureCount =
+        task.getAvoidances().listEntries(Fault.TASK_FAILURE).stream()
+            .filter(failed -> stageAvoidances.countFaults(Fault.BROKEN, failed.workerId()) > 0)
+            .mapToInt(AvoidanceRecord.Entry::count)
+            .sum();
+    return failureCount > 0 && rankWorkers(task).expectsWorkerBefore(Rank.BROKEN)
+        ? failureCount
+        : 0;
+  }
+
+  /** A failure counts only on the largest heap that the job can have. */
+  private void onMemoryFailure(Attempt attempt, String message) {
+    Task task = attempt.getTask();
+    task.recordExceededHeap(task.getJob().getHeapBytes(attempt.getWorker()));
+    requireOtherWorker(task);
+    recordTaskFailure(attempt);
+    if (rankWorkers(task).expectsWorkerBefore(Rank.FAILED)) {
+      return;
+    }
+    if (++getTaskFailures(attempt).memoryCount < MAX_MEMORY_FAILURES) {
+      spendAttempt(attempt, message);
+    } else {
+      failJob(attempt, "ran out of memory twice, last", message);
     }
   }
 
-  private static boolean isOnLastAttempt(Task task) {
-    return task.getStage().getWinners().getSpentAttempts(task.getIndex()).getSpentCount() + 1
-        == task.getJob().getLedger().getRequest().getMaxAttempts();
+  /** Keeps a task whose next failure may fail its job from the workers on which it has failed. */
+  private static void restrictLastAttempt(Task task) {
+    AttemptSpent spent = getSpentAttempts(task);
+    if (spent.getHostsByWorkerIdCount() > 0 && spent.getSpentCount() + 1 >= getMaxAttempts(task)) {
+      requireOtherWorker(task);
+    }
+  }
+
+  private static void requireOtherWorker(Task task) {
+    if (!task.requiresOtherWorker()) {
+      task.setWorkerChoice(Task.WorkerChoice.REQUIRED);
+    }
+  }
+
+  private WorkerRanking rankWorkers(Task task) {
+    return new WorkerRanking(task, cluster, clock.getActiveMillis());
+  }
+
+  private static AttemptSpent getSpentAttempts(Task task) {
+    return task.getStage().getWinners().getSpentAttempts(task.getIndex());
+  }
+
+  private static int getMaxAttempts(Task task) {
+    return task.getJob().getLedger().getRequest().getMaxAttempts();
   }
 
   /** Records for the job's report that a map's rerun had a different digest. */
   void markNondeterministic(Attempt attempt) {
-    AttemptSpent previous =
-        attempt.getStage().getWinners().getSpentAttempts(attempt.getTask().getIndex());
+    AttemptSpent previous = getSpentAttempts(attempt.getTask());
     outbox.appendRecord(
         LogRecord.newBuilder()
             .setAttemptSpent(
@@ -306,25 +370,9 @@ public final class RetryPolicy {
 
   private void countAmbiguousFailure(Attempt attempt, String message) {
     if (++getTaskFailures(attempt).ambiguousCount > FREE_AMBIGUOUS_FAILURES) {
-      spendAttempt(attempt, message);
+      onTaskFailure(attempt, message);
     } else {
-      attempt.getTask().avoidWorker(attempt.getWorker());
-    }
-  }
-
-  /** A worker's mount or configuration can cause any refusal, so the task tries other workers. */
-  private void onStorageRefusal(Attempt attempt, String message) {
-    Worker worker = attempt.getWorker();
-    List<Worker> refusedWorkers = getTaskFailures(attempt).refusedWorkers;
-    Set<String> refusedWorkerIds = attempt.getJob().getAttachment(failuresKey).refusedWorkerIds;
-    refusedWorkers.add(worker);
-    refusedWorkerIds.add(worker.getId());
-    attempt.getTask().getTriedWorkers().addFailedWorker(worker);
-    boolean hasTriedAllWorkers = attempt.getTask().getTriedWorkers().acceptsWorker(worker, cluster);
-    if (hasTriedAllWorkers
-        || (refusedWorkers.size() >= MIN_REFUSING_WORKERS
-            && refusedWorkerIds.size() > Cluster.MAX_AVOIDED_FRACTION * cluster.getWorkerCount())) {
-      attempt.getJob().getListener().onUnreadableInput(message);
+      recordTaskFailure(attempt);
     }
   }
 
@@ -332,7 +380,10 @@ public final class RetryPolicy {
     TaskFailures failures = getTaskFailures(attempt);
     if (failures.workerFaultCount++ == 0) {
       failures.firstWorkerFaultMillis = clock.getActiveMillis();
+      // A task that meets further faults may be their cause.
+      cluster.reportFault(attempt.getWorker(), Fault.LOCAL_FAILURE);
     }
+    attempt.getTask().avoidWorker(attempt.getWorker());
     if (failures.workerFaultCount > FREE_WORKER_FAULTS
         && clock.getActiveMillis() - failures.firstWorkerFaultMillis > FREE_WORKER_FAULT_MILLIS) {
       spendAttempt(attempt, message);
@@ -343,17 +394,11 @@ public final class RetryPolicy {
     Job job = attempt.getJob();
     List<InputRange> ranges = attempt.getTask().getSplit().getRangesList();
     if (ranges.stream().anyMatch(range -> range.getUri().startsWith("file:"))) {
-      excludeWorker(attempt, message);
+      unusableWorkers.excludeWorker(attempt, message);
       job.getListener().onInputMismatch(attempt.getTask().getIndex());
     } else {
       job.getListener().onUnreadableInput(message);
     }
-  }
-
-  private void excludeWorker(Attempt attempt, String message) {
-    attempt.getJobWorker().markExcluded(clock.getActiveMillis());
-    attempt.getJob().getAttachment(failuresKey).unsharedMessage =
-        "Worker " + attempt.getWorker().getId() + " reported: " + message;
   }
 
   private TaskFailures getTaskFailures(Attempt attempt) {

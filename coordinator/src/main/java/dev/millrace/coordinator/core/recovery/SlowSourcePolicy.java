@@ -35,20 +35,14 @@ public final class SlowSourcePolicy {
 
   private final Cluster cluster;
   private final LivenessMonitor liveness;
-  private final FetchFailurePolicy fetchFailures;
   private final MapOutputTracker catalog;
   private final ExtraWorkGate gate;
   private final Set<Job> jobsWithSlowSource = new HashSet<>();
 
   public SlowSourcePolicy(
-      Cluster cluster,
-      LivenessMonitor liveness,
-      FetchFailurePolicy fetchFailures,
-      MapOutputTracker catalog,
-      ExtraWorkGate gate) {
+      Cluster cluster, LivenessMonitor liveness, MapOutputTracker catalog, ExtraWorkGate gate) {
     this.cluster = cluster;
     this.liveness = liveness;
-    this.fetchFailures = fetchFailures;
     this.catalog = catalog;
     this.gate = gate;
   }
@@ -86,13 +80,10 @@ public final class SlowSourcePolicy {
   private void checkHolder(OutputHolder holder) {
     Job job = holder.getJob();
     Worker worker = holder.getWorker();
-    if ((gate.isOpenFor(job.getMaps()) || fetchFailures.getUnreachableMillis(worker) > 0)
-        && job.needsMapOutput()) {
+    if (gate.isOpenFor(job.getMaps()) && job.needsMapOutput()) {
       String cause = "The worker is avoided, because " + worker.describeProblem();
       holder.listOutputs().forEach(output -> catalog.trySwitchToCopy(output, cause));
-      if (cluster.getHealthyWorkerCount() > 0
-          && !job.getLedger().hasNondeterministicMaps()
-          && !worker.equals(job.getColocation().getWorker())) {
+      if (cluster.getHealthyWorkerCount() > 0 && !job.getLedger().hasNondeterministicMaps()) {
         requestReruns(holder);
       }
     }
@@ -103,13 +94,12 @@ public final class SlowSourcePolicy {
 
   private void requestReruns(OutputHolder holder) {
     Worker worker = holder.getWorker();
-    boolean isDown =
-        liveness.isUnresponsive(worker) || fetchFailures.getUnreachableMillis(worker) > 0;
+    boolean isDown = liveness.isUnresponsive(worker);
     // A rerun gains nothing if it would have to read its input through a slow link too.
     List<Task> maps =
         holder.listOutputs().stream()
             .map(MapOutputReplica::task)
-            .filter(map -> map.getOutputState() == Task.OutputState.AVAILABLE && !map.isColocated())
+            .filter(map -> map.getOutputState() == Task.OutputState.AVAILABLE)
             .filter(map -> isDown || !map.getJob().getInput().hasOnlySlowReplicas(map))
             .toList();
     Gain gain = isDown ? Gain.SMALL : estimateGain(holder, maps.size());

@@ -81,20 +81,15 @@ final class Placement {
   /** Returns a match on a healthy worker with a free slot: a local one, a warm one, or any. */
   private @Nullable Match findHealthyMatch() {
     IdleWorkers idle = cluster.getIdleWorkers();
-    Worker colocationWorker = job.getColocation().getWorker();
-    Match match =
-        colocationWorker != null && colocationWorker.hasFreeSlot()
-            ? matchWorker(colocationWorker)
-            : null;
-    if (match != null || idle.getHostCount() == 0) {
-      return match;
+    if (idle.getHostCount() == 0) {
+      return null;
     }
     Function<Host, @Nullable Match> probe =
         host ->
             pending.countLocalTasks(host) > 0
                 ? idle.scanHealthyWorkers(host, this::matchWorker)
                 : null;
-    match =
+    Match match =
         pending.getHostCount() < idle.getHostCount()
             ? pending.scanHosts(probe)
             : idle.scanHosts(probe);

@@ -13,6 +13,7 @@ import dev.millrace.coordinator.core.graph.JobWorker;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
+import dev.millrace.coordinator.core.recovery.WorkerRanking;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
@@ -140,7 +141,7 @@ final class Preemptor {
     Task next = requireNonNull(placement.getStage().getPending().getAll().findFirst());
     if (next.requiresOtherWorker()) {
       for (Worker worker : cluster.getWorkers()) {
-        match = next.acceptsWorker(worker, cluster) ? probe.apply(worker) : null;
+        match = acceptsWorker(next, worker) ? probe.apply(worker) : null;
         if (match != null) {
           return match;
         }
@@ -257,7 +258,7 @@ final class Preemptor {
   private static boolean needsBusyWorker(Job job) {
     Stage stage = job.findRunnableStage();
     Task next = stage == null ? null : stage.getPending().getAll().findFirst();
-    return next != null && next.requiresOtherWorker() && next.getTriedWorkers().hasStoppedWaiting();
+    return next != null && next.getWorkerChoice() == Task.WorkerChoice.OVERDUE;
   }
 
   private boolean isStarved(JobQueue.Entry entry) {
@@ -275,11 +276,14 @@ final class Preemptor {
                     idle ->
                         Placement.hasEnoughFreeSlots(job, idle)
                                 && queued.listRunningMembers().stream()
-                                    .allMatch(
-                                        member -> member.getTask().acceptsWorker(idle, cluster))
+                                    .allMatch(member -> acceptsWorker(member.getTask(), idle))
                             ? idle
                             : null)
             != null;
+  }
+
+  private boolean acceptsWorker(Task task, Worker worker) {
+    return new WorkerRanking(task, cluster, clock.getActiveMillis()).acceptsWorker(worker);
   }
 
   private int getRank(Assignment assignment) {

@@ -21,8 +21,10 @@ import dev.millrace.coordinator.core.recovery.FetchFailurePolicy;
 import dev.millrace.coordinator.core.recovery.InventoryAdopter;
 import dev.millrace.coordinator.core.recovery.RetryPolicy;
 import dev.millrace.coordinator.core.recovery.SlowSourcePolicy;
+import dev.millrace.coordinator.core.recovery.UnusableWorkersPolicy;
 import dev.millrace.coordinator.core.recovery.VerificationSampler;
 import dev.millrace.coordinator.core.recovery.WinnerSelector;
+import dev.millrace.coordinator.core.recovery.WorkerRanking;
 import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.DurableState;
@@ -64,8 +66,6 @@ public final class Scheduler {
   /** A takeover starts each wait for an absent or failing worker again, so a term outlasts both. */
   private static final long MIN_TERM_MILLIS = 300_000;
 
-  private static final int MIN_WORKER_FAULT_COUNT = 3;
-
   private final LogicalClock clock;
   private final Cluster cluster;
   private final LivenessMonitor liveness;
@@ -74,6 +74,7 @@ public final class Scheduler {
   private final ProgressTracker progress;
   private final MapOutputTracker catalog;
   private final RetryPolicy retries;
+  private final UnusableWorkersPolicy unusableWorkers;
   private final WinnerSelector winners;
   private final InventoryAdopter inventories;
   private final FetchFailurePolicy fetchFailures;
@@ -103,13 +104,14 @@ public final class Scheduler {
     progress = new ProgressTracker(clock, cluster, estimator, graph);
     gate = new ExtraWorkGate(clock, cluster, graph);
     catalog = new MapOutputTracker(clock, cluster, gate, graph);
-    retries = new RetryPolicy(outbox, clock, cluster, graph);
+    unusableWorkers = new UnusableWorkersPolicy(clock, cluster);
+    retries = new RetryPolicy(outbox, clock, cluster, graph, unusableWorkers);
     var sampler = new VerificationSampler(cluster, graph);
     winners = new WinnerSelector(outbox, graph, catalog, retries, sampler);
     inventories = new InventoryAdopter(graph, catalog, winners);
     fetchFailures = new FetchFailurePolicy(clock, cluster, graph, catalog, gate);
     backups = new BackupPolicy(clock, cluster, liveness, graph, catalog, gate);
-    slowSources = new SlowSourcePolicy(cluster, liveness, fetchFailures, catalog, gate);
+    slowSources = new SlowSourcePolicy(cluster, liveness, catalog, gate);
     diskSpace = new DiskSpacePolicy(outbox, clock, cluster, graph, catalog);
     grace = new FailoverGrace(config, clock, graph, gate);
     queue = new JobQueue(clock, cluster);
@@ -133,7 +135,7 @@ public final class Scheduler {
       grace.addJob(job);
       retries.addRecoveredJob(job);
     } else {
-      retries.addSubmittedJob(job);
+      unusableWorkers.addSubmittedJob(job);
     }
     isPassDue = true;
   }
@@ -296,7 +298,7 @@ public final class Scheduler {
     return failure != null
         && (failure.getCause() == FailureCause.WORKER_FAULT || job.isStorageUnavailable())
         && jobWorker != null
-        && jobWorker.getConsecutiveFailureCount() >= MIN_WORKER_FAULT_COUNT;
+        && jobWorker.getConsecutiveFailureCount() >= WorkerRanking.MIN_SERIES_LENGTH;
   }
 
   /**
@@ -308,7 +310,7 @@ public final class Scheduler {
     Task next = stage == null ? null : stage.getPending().getAll().findFirst();
     return next != null
         && job.getMaps().getRunningCount() + job.getReduces().getRunningCount() == 0
-        && !next.acceptsWorker(worker, cluster);
+        && !new WorkerRanking(next, cluster, clock.getActiveMillis()).acceptsWorker(worker);
   }
 
   /** Returns healthy hosts for the replicas of the log, or none if storage is to choose. */
@@ -350,8 +352,9 @@ public final class Scheduler {
     queue.refreshTimedRanks();
     ends.sampleSharesIfDue();
     for (Job job : graph.listJobs()) {
-      job.runIsolated(() -> retries.checkPathsShared(job));
-      job.runIsolated(() -> retries.checkTaskMemory(job));
+      job.runIsolated(() -> fetchFailures.updateGroup(job));
+      job.runIsolated(() -> unusableWorkers.checkPathsShared(job));
+      job.runIsolated(() -> unusableWorkers.checkTaskMemory(job));
       job.runIsolated(() -> retries.checkOtherWorkerWait(job));
       job.runIsolated(() -> diskSpace.checkSuspension(job));
       job.runIsolated(() -> queue.checkDeadline(job, ends));
@@ -381,7 +384,6 @@ public final class Scheduler {
       }
     }
     assigner.onHeartbeat(worker);
-    fetchFailures.onHeartbeat(worker);
     backups.onHeartbeat(worker, heartbeat);
   }
 
@@ -400,7 +402,7 @@ public final class Scheduler {
 
   private void applyOutcome(Attempt attempt, AttemptEnded ended) {
     if (ended.hasResult()) {
-      cluster.clearFault(attempt.getWorker(), Worker.Fault.LOCAL_FAILURE);
+      retries.onSuccess(attempt);
       assigner.onSuccess(attempt);
       diskSpace.onSuccess(attempt.getJob());
       progress.onSuccess(attempt, ended);

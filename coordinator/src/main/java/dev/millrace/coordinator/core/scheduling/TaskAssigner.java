@@ -158,8 +158,7 @@ final class TaskAssigner {
    */
   private boolean tryTakeExtraSlot(JobQueue.Entry entry, Stage stage) {
     Task next = requireNonNull(stage.getPending().getAll().findFirst());
-    if (!next.requiresOtherWorker()
-        || !next.getTriedWorkers().hasStoppedWaiting()
+    if (next.getWorkerChoice() != Task.WorkerChoice.OVERDUE
         || !next.getRunning().isEmpty()
         || (!stage.isMap() && entry.job().isOutputMissing()) // No map could displace it.
         || (cluster.getIdleWorkers().isEmpty() && !queue.hasAttemptsBelow(entry.demandRank()))) {
@@ -295,9 +294,6 @@ final class TaskAssigner {
 
     if (cluster.hasComparableHosts()) {
       tailGuard.onAttemptStarted(entry.job(), entry.state().age().getElapsedMillis());
-    }
-    if (entry.job().getColocation().appliesTo(task, clock.getActiveMillis())) {
-      entry.job().getColocation().followTask(task, worker);
     }
     // In the last wave, one map's local start says nothing about the wait of the others.
     if (hasBacklog && task.getLocalHosts().contains(worker.getHost())) {

@@ -1,7 +1,7 @@
 package dev.millrace.coordinator.core.scheduling;
 
 import dev.millrace.coordinator.core.cluster.Cluster;
-import dev.millrace.coordinator.core.cluster.Host;
+import dev.millrace.coordinator.core.cluster.Fault;
 import dev.millrace.coordinator.core.cluster.Resource;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
@@ -9,14 +9,13 @@ import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.JobWorker;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
+import dev.millrace.coordinator.core.recovery.WorkerRanking;
 import dev.millrace.coordinator.core.view.AttemptReason;
-import java.util.List;
-import java.util.Objects;
 
 /**
  * Decides which workers may take a task of one stage at one instant. Everything but {@link
- * #canRunJob} and {@link Task#acceptsWorker} is a preference, which is given up after the job has
- * been blocked for some time, so none can stop a job.
+ * #canRunJob} and {@link WorkerRanking#acceptsWorker} is a preference, which is given up after the
+ * job has been blocked for some time, so none can stop a job.
  */
 final class WorkerFilter {
   private static final long MIN_HEALTHY_WORKER_WAIT_MILLIS = 1_000;
@@ -57,17 +56,18 @@ final class WorkerFilter {
   }
 
   private boolean canRunJob(Worker worker) {
-    JobWorker jobWorker = job.findJobWorker(worker);
     return worker.isUsable()
         && job.countSlots(worker) <= worker.getSlotCount()
-        && (jobWorker == null || jobWorker.acceptsAttempts(nowMillis));
+        && !job.getAvoidances().isActive(Fault.BACKOFF, worker, nowMillis)
+        && !job.getAvoidances().isActive(Fault.EXCLUDED, worker, nowMillis)
+        && !stage.getAvoidances().isActive(Fault.BROKEN, worker, nowMillis);
   }
 
   boolean allowsWorker(Worker worker) {
     if (!canRunJob(worker) || exceedsMemory(worker)) {
       return false;
     }
-    if (worker.equals(job.getColocation().getWorker()) || (isRelaxed && hasPlacementTimedOut())) {
+    if (isRelaxed && hasPlacementTimedOut()) {
       return true;
     }
     if (isColdStart(worker)
@@ -94,15 +94,9 @@ final class WorkerFilter {
         return false;
       }
     }
-    if (!task.acceptsWorker(worker, cluster)) {
+    var ranking = new WorkerRanking(task, cluster, nowMillis);
+    if (!ranking.acceptsWorker(worker)) {
       return false;
-    }
-    Worker colocationWorker = job.getColocation().getWorker();
-    if (job.getColocation().appliesTo(task, nowMillis)
-        && colocationWorker != null
-        && canRunJob(colocationWorker)
-        && task.acceptsWorker(colocationWorker, cluster)) {
-      return worker.equals(colocationWorker);
     }
     boolean isSpeculative = reason == AttemptReason.BACKUP || reason == AttemptReason.SLOW_SOURCE;
     if (worker.isSuspect()
@@ -110,9 +104,8 @@ final class WorkerFilter {
         && (isSpeculative || (worker.getFault() != null && reason != AttemptReason.FIRST))) {
       return false;
     }
-    return task.getAvoidedWorkers().isEmpty()
-        || blockedMillis > Math.max(MIN_PREFERRED_WORKER_WAIT_MILLIS, preferenceMillis)
-        || isBestAlternative(task, worker);
+    return blockedMillis > Math.max(MIN_PREFERRED_WORKER_WAIT_MILLIS, preferenceMillis)
+        || ranking.prefersWorker(worker);
   }
 
   /** Returns whether a worker started after the job's first result, and is new to the stage. */
@@ -158,7 +151,7 @@ final class WorkerFilter {
     }
     double taskMillis = (double) stage.getDurations().getTypicalMillis();
     if (worker.getFault() != null) {
-      return worker.getFault() == Worker.Fault.LOCAL_FAILURE
+      return worker.getFault() == Fault.LOCAL_FAILURE
           && backlogMillis > MIN_HEALTHY_WORKER_WAIT_MILLIS + 2 * taskMillis;
     }
     if (job.hasBackupsEnabled() && stage.getWinners().getWinnerCount() == 0) {
@@ -170,24 +163,5 @@ final class WorkerFilter {
         !stage.isMap() || stage.getTasks().getFirst().getSplit().getBlocksCount() > 1;
     double speed = worker.getTaskSpeed(stage.isMap(), receivesInput);
     return speed == 1 || taskMillis / speed < backlogMillis + taskMillis;
-  }
-
-  /** Prefers another machine than those the task failed on, and failing that another worker. */
-  private boolean isBestAlternative(Task task, Worker worker) {
-    List<Host> hosts =
-        task.getAvoidedWorkers().stream()
-            .map(source -> cluster.findHost(source.getHost()))
-            .filter(Objects::nonNull)
-            .toList();
-    if (!hosts.containsAll(cluster.getHealthyHosts())) {
-      return !hosts.contains(worker.getHost());
-    }
-    List<Worker> avoided =
-        task.getAvoidedWorkers().stream()
-            .map(source -> cluster.findWorker(source.getWorkerId()))
-            .filter(Objects::nonNull)
-            .toList();
-    return !avoided.contains(worker)
-        || avoided.stream().filter(Worker::isHealthy).count() == cluster.getHealthyWorkerCount();
   }
 }

@@ -3,6 +3,7 @@ package dev.millrace.coordinator.core.shuffle;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.cluster.Fault;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.ExtraWorkGate;
@@ -186,7 +187,7 @@ public final class MapOutputTracker implements GraphListener {
     MapOutputReplica output = findOutput(lost.getAttempt());
     if (output != null && output.getWorker().equals(worker)) {
       loseOutput(output, "Worker " + worker.getId() + " lost the output: " + lost.getMessage());
-      cluster.reportFault(worker, Worker.Fault.LOCAL_FAILURE);
+      cluster.reportFault(worker, Fault.LOCAL_FAILURE);
     } else if (output != null && getCopier(output.task()).isMirror(worker, output)) {
       getCopier(output.task()).discardCopy(output);
     }
@@ -259,7 +260,7 @@ public final class MapOutputTracker implements GraphListener {
   }
 
   private @Nullable MapOutputReplica findCopy(MapOutputReplica output) {
-    return output.task().isColocated() ? null : getCopier(output.task()).findCopy(output);
+    return getCopier(output.task()).findCopy(output);
   }
 
   private void switchToCopy(MapOutputReplica output, MapOutputReplica copy, String cause) {

@@ -70,6 +70,10 @@ public final class ModelWorker {
   public final String id;
   public final String host;
   public long diskCapacityBytes = 1L << 40;
+
+  /** Takes effect at its next registration. */
+  public long slotMemoryBytes = SLOT_MEMORY_BYTES;
+
   public double cpuSlowdown = 1;
   public double diskSlowdown = 1;
   public double linkSlowdown = 1;
@@ -440,7 +444,7 @@ public final class ModelWorker {
                     .setIncarnation(incarnation)
                     .setHost(host)
                     .setSlotCount(slotCount)
-                    .setTaskMemoryBytes(SLOT_MEMORY_BYTES)
+                    .setTaskMemoryBytes(slotMemoryBytes)
                     .setStartedAttemptCount(startedAttemptCount)
                     .addAllRunning(attempts.stream().map(attempt -> attempt.id).toList())
                     .addAllGroups(listGroups())
