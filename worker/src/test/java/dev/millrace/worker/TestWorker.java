@@ -37,7 +37,9 @@ import java.util.jar.JarOutputStream;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 
-/** A one-slot worker with a real executor, and the fake coordinator that drives it. */
+/**
+ * A worker with real executors and by default one slot, and the fake coordinator that drives it.
+ */
 final class TestWorker implements AutoCloseable {
   /** Counts lines, and misbehaves as a line's text says. */
   private static final String JOB_SOURCE =
@@ -149,6 +151,9 @@ final class TestWorker implements AutoCloseable {
     this.extraArguments = new ArrayList<>(List.of(extraArguments));
     if (Stream.of(extraArguments).noneMatch(argument -> argument.startsWith("--scratch-limit"))) {
       this.extraArguments.add("--scratch-limit=4m");
+    }
+    if (Stream.of(extraArguments).noneMatch(argument -> argument.startsWith("--slots"))) {
+      this.extraArguments.add("--slots=1");
     }
     this.directory = directory;
     ClusterKeys.generateSecretIfAbsent(directory.resolve("keys"));
@@ -296,7 +301,6 @@ final class TestWorker implements AutoCloseable {
             "--coordinators=" + coordinator.getAddress() + "," + standby.getAddress(),
             "--key-directory=" + directory.resolve("keys"),
             "--data-directory=" + directory.resolve("data"),
-            "--slots=1",
             "--task-memory=64m");
     WorkerServer started =
         WorkerMain.startServer(Stream.concat(arguments.stream(), extraArguments.stream()).toList());
@@ -311,21 +315,27 @@ final class TestWorker implements AutoCloseable {
 
   private static synchronized byte[] compileJob(Path directory) throws IOException {
     if (jobJar == null) {
-      Path source = Files.writeString(directory.resolve("ScriptedJob.java"), JOB_SOURCE);
-      assertThat(
-              ToolProvider.getSystemJavaCompiler()
-                  .run(null, null, null, "-proc:none", "-XDignore.symbol.file", source.toString()))
-          .isZero();
-      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-      try (JarOutputStream jar = new JarOutputStream(bytes);
-          var classFiles = Files.newDirectoryStream(directory, "*.class")) {
-        for (Path classFile : classFiles) {
-          jar.putNextEntry(new JarEntry(classFile.getFileName().toString()));
-          Files.copy(classFile, jar);
-        }
-      }
-      jobJar = bytes.toByteArray();
+      jobJar = compileJar(directory, "ScriptedJob", JOB_SOURCE);
     }
     return jobJar;
+  }
+
+  static byte[] compileJar(Path parentDirectory, String className, String sourceText)
+      throws IOException {
+    Path directory = Files.createTempDirectory(parentDirectory, "classes");
+    Path source = Files.writeString(directory.resolve(className + ".java"), sourceText);
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(null, null, null, "-proc:none", "-XDignore.symbol.file", source.toString()))
+        .isZero();
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (JarOutputStream jar = new JarOutputStream(bytes);
+        var classFiles = Files.newDirectoryStream(directory, "*.class")) {
+      for (Path classFile : classFiles) {
+        jar.putNextEntry(new JarEntry(classFile.getFileName().toString()));
+        Files.copy(classFile, jar);
+      }
+    }
+    return bytes.toByteArray();
   }
 }

@@ -8,8 +8,8 @@ import java.lang.reflect.AccessFlag;
 import java.util.Set;
 
 /**
- * Proves the two properties of a jar that allow the engine to reuse input buffers and loaded
- * classes. Both proofs are conservative: a jar that fails one only runs more slowly.
+ * Proves the properties of a jar that allow the engine to reuse input buffers, loaded classes and
+ * JVMs. The proofs are conservative: a jar that fails one only runs more slowly.
  */
 public final class StateAnalysis {
   /** Packages that offer no way to store an object globally, start a thread or use reflection. */
@@ -103,6 +103,23 @@ public final class StateAnalysis {
   public boolean isFreeOfStaticState() {
     var initializers = new PureInitializers(classes::findClass);
     return isConfined && classes.getClasses().stream().allMatch(initializers::hasPureInitializer);
+  }
+
+  /**
+   * Returns true only if concurrent tasks can use one copy of the classes without noticing each
+   * other, and run all of their code on their own threads.
+   */
+  public boolean canShareJvm() {
+    for (ClassModel model : classes.getClasses()) {
+      for (PoolEntry entry : model.constantPool()) {
+        if (entry instanceof MemberRefEntry member
+            && (member.name().stringValue().startsWith("parallel")
+                || member.owner().name().equalsString("java/util/stream/StreamSupport"))) {
+          return false;
+        }
+      }
+    }
+    return isFreeOfStaticState();
   }
 
   private boolean hasFieldForViews(ClassModel model) {

@@ -42,6 +42,9 @@ public final class JavaProgramLoader {
   private final SequencedMap<Map.Entry<String, ByteBuffer>, JobCode> cachedCode =
       new LinkedHashMap<>();
 
+  /** Keyed by the jar's content; the oldest entry is first. */
+  private final SequencedMap<ByteBuffer, Boolean> sharingByJar = new LinkedHashMap<>();
+
   private final boolean optimizesCalls;
 
   /**
@@ -59,6 +62,31 @@ public final class JavaProgramLoader {
       Path artifactDirectory) {
     return translateFailures(
         className, () -> loadJar(className, libraryNames, parameters, artifactDirectory));
+  }
+
+  /**
+   * Returns whether the programs of a job without libraries may run on several threads of one JVM,
+   * beside those of other jobs. It runs no code of the job, and returns false for an unreadable
+   * jar.
+   */
+  public synchronized boolean canShareJvm(Path artifactDirectory) {
+    Path jar = artifactDirectory.resolve(JobSettings.JAR_ARTIFACT_NAME);
+    try {
+      if (Files.size(jar) > MAX_ANALYZED_JAR_BYTES) {
+        return false;
+      }
+      var content = ByteBuffer.wrap(Files.readAllBytes(jar));
+      if (!sharingByJar.containsKey(content)) {
+        if (sharingByJar.size() == MAX_CACHED_JOB_COUNT) {
+          sharingByJar.pollFirstEntry();
+        }
+        sharingByJar.put(
+            content, new StateAnalysis(JarClasses.readJar(jar, _ -> true)).canShareJvm());
+      }
+      return sharingByJar.getOrDefault(content, false);
+    } catch (IOException | IllegalArgumentException _) {
+      return false; // Loading the program reports the cause.
+    }
   }
 
   /**

@@ -27,6 +27,13 @@ public final class ProgramLoader {
     return new ProgramLoader(new JavaProgramLoader(false));
   }
 
+  /** See {@link JavaProgramLoader#canShareJvm}. Each thread still needs its own program. */
+  public boolean canShareJvm(JobSettings settings, Path artifactDirectory) {
+    return settings.getJobClassName().isPresent()
+        && settings.getLibraryNames().isEmpty()
+        && javaLoader.canShareJvm(artifactDirectory);
+  }
+
   /**
    * Loads one job's program, which the caller closes when the job has ended.
    *

@@ -11,6 +11,9 @@ import java.util.concurrent.ExecutorService;
 
 /** Opens read-ahead streams, and holds the threads, buffers and history that they share. */
 public final class ReplicaReader implements AutoCloseable {
+  /** The system property with one task's part of the heap, in bytes. The default is all of it. */
+  public static final String TASK_MEMORY_PROPERTY = "millrace.task-memory-bytes";
+
   /** Eight units of 4 MiB, each of which a disk reads in several times its seek time. */
   private static final int MAX_WINDOW_BYTES = 32 << 20;
 
@@ -24,9 +27,13 @@ public final class ReplicaReader implements AutoCloseable {
   final ChunkPool chunks;
   private final ExecutorService threads = ReplicaThreads.createPool("replica-read");
 
-  /** Creates a reader whose window suits this process's heap. */
+  /** Creates a reader whose window suits a task's memory. */
   public ReplicaReader() {
-    this((int) Math.min(MAX_WINDOW_BYTES, Runtime.getRuntime().maxMemory() / HEAP_TO_WINDOW_RATIO));
+    this((int) Math.min(MAX_WINDOW_BYTES, getTaskMemoryBytes() / HEAP_TO_WINDOW_RATIO));
+  }
+
+  static long getTaskMemoryBytes() {
+    return Long.getLong(TASK_MEMORY_PROPERTY, Runtime.getRuntime().maxMemory());
   }
 
   /** Creates a reader whose streams each read {@code windowBytes} ahead. */

@@ -31,7 +31,7 @@ public final class ReplicaWriter implements AutoCloseable {
   /** Creates a writer whose window suits this process's heap. */
   public ReplicaWriter() {
     this(
-        (int) Math.min(MAX_WINDOW_BYTES, Runtime.getRuntime().maxMemory() / HEAP_TO_WINDOW_RATIO),
+        (int) Math.min(MAX_WINDOW_BYTES, ReplicaReader.getTaskMemoryBytes() / HEAP_TO_WINDOW_RATIO),
         SYNC_INTERVAL_BYTES,
         MIN_TIMEOUT_MILLIS);
   }

@@ -14,37 +14,38 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiPredicate;
 
-/** Assigns groups of attempts to slots in arrival order. */
+/** Gives slots to groups of attempts in arrival order, within the memory of the worker's slots. */
 final class AttemptQueue implements Slot.Listener {
+  private final int slotCount;
+  private final EventTime time;
+  private final LeaderLink link;
   private final JobTable jobs;
-  private final SlotPool pool;
-  private final List<Slot> slots;
+  private final ExecutorPool pool;
   private final HeartbeatTransfers transfers;
   private final Deque<LocalGroup> queuedGroups = new ArrayDeque<>();
 
+  /** It can change during an iteration, because an ended attempt makes room for the next. */
+  private final List<Slot> slots = new CopyOnWriteArrayList<>();
+
   AttemptQueue(
       Register identity,
-      Environment environment,
+      EventTime time,
+      ExecutorPool pool,
       LeaderLink link,
       JobTable jobs,
       HeartbeatTransfers transfers) {
+    slotCount = identity.getSlotCount();
+    this.time = time;
+    this.pool = pool;
+    this.link = link;
     this.jobs = jobs;
     this.transfers = transfers;
-    pool =
-        new SlotPool(
-            identity.getSlotCount(),
-            identity.getIsolatesUsers(),
-            environment.time(),
-            job -> new Slot(environment, identity.getTaskMemoryBytes(), link, this, job));
-    slots = pool.getSlots();
   }
 
-  void startExecutors() {
-    pool.startExecutors();
-  }
-
+  /** Returns the occupied slots. */
   List<Slot> getSlots() {
     return slots;
   }
@@ -52,12 +53,7 @@ final class AttemptQueue implements Slot.Listener {
   /** Returns the queued groups, and then those that occupy slots. */
   List<LocalGroup> listGroups() {
     List<LocalGroup> groups = new ArrayList<>(queuedGroups);
-    for (Slot slot : slots) {
-      LocalGroup group = slot.getGroup();
-      if (group != null) {
-        groups.add(group);
-      }
-    }
+    slots.forEach(slot -> groups.add(slot.group));
     return groups;
   }
 
@@ -86,6 +82,7 @@ final class AttemptQueue implements Slot.Listener {
 
   void advanceTime(long elapsedMillis) {
     stopMembers((group, _) -> isBlockedByDisk(group), Failures.DISK_HUNG);
+    pool.advanceTime(elapsedMillis);
     slots.forEach(slot -> slot.advanceTime(elapsedMillis));
     assignGroups(); // A slot may have been detached.
   }
@@ -110,7 +107,8 @@ final class AttemptQueue implements Slot.Listener {
    */
   void restartOnNewDisk() {
     jobs.invalidateInstallations();
-    slots.forEach(slot -> slot.abandonExecutor(Failures.DISK_FAILED));
+    pool.killExecutors();
+    slots.forEach(slot -> slot.abandonGroup(Failures.DISK_FAILED));
     listGroups().stream()
         .filter(group -> !group.job.isRemoved)
         .forEach(group -> prepareJob(group.job));
@@ -133,7 +131,7 @@ final class AttemptQueue implements Slot.Listener {
 
   void removeJob(LocalJob job) {
     stopMembers((group, _) -> group.job.equals(job), Failures.CANCELLED);
-    slots.forEach(slot -> slot.removeJob(job));
+    pool.removeJob(job);
     jobs.removeJob(job);
   }
 
@@ -151,7 +149,7 @@ final class AttemptQueue implements Slot.Listener {
 
   private void stopMember(LocalGroup group, LocalAttempt member, AttemptFailure failure) {
     for (Slot slot : slots) {
-      if (group.equals(slot.getGroup())) {
+      if (group.equals(slot.group)) {
         slot.stopMember(member, failure);
         return;
       }
@@ -185,6 +183,11 @@ final class AttemptQueue implements Slot.Listener {
   }
 
   @Override
+  public void onSlotFreed(Slot slot) {
+    slots.remove(slot);
+  }
+
+  @Override
   public void onAttemptEnded(LocalGroup group, LocalAttempt member, AttemptEnded ended) {
     assignGroups(); // First, because the executor is idle until it gets the next attempt.
     group.measureTransfers(member, transfers);
@@ -209,15 +212,36 @@ final class AttemptQueue implements Slot.Listener {
   }
 
   private void assignGroups() {
-    pool.closeSurplusSlots(queuedGroups::addFirst);
-    while (!queuedGroups.isEmpty()) {
-      LocalJob job = queuedGroups.element().job;
-      Slot best = pool.selectSlot(queuedGroups.element());
-      if (best == null) {
-        return;
-      }
-      best.assignGroup(queuedGroups.remove());
-      pool.prepareIdleSlots(job);
+    while (!queuedGroups.isEmpty() && hasRoomFor(queuedGroups.element())) {
+      var slot = new Slot(queuedGroups.remove(), time, pool, link, this);
+      slots.add(slot);
+      slot.runAttemptIfReady();
+      pool.restoreSpares();
     }
+  }
+
+  /**
+   * A cancelled group that is slow to stop, as in a write to a saturated disk, is detached: it
+   * takes no slot. There are at most as many of those as slots.
+   */
+  private boolean hasRoomFor(LocalGroup group) {
+    long busyCount = 0;
+    int extraSlotCount = 0;
+    for (Slot slot : slots) {
+      if (slot.group.start.getUsesExtraSlot()) {
+        extraSlotCount++;
+      } else if (!slot.isDetachedFor(group.job)) {
+        busyCount += countSlots(slot.group);
+      }
+    }
+    if (group.start.getUsesExtraSlot()) {
+      return extraSlotCount == 0;
+    }
+    return slots.size() - extraSlotCount < 2 * slotCount
+        && (busyCount == 0 || busyCount + countSlots(group) <= slotCount);
+  }
+
+  private int countSlots(LocalGroup group) {
+    return pool.countSlots(group.job.definition.getTaskMemoryBytes());
   }
 }

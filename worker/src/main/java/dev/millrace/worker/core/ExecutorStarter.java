@@ -35,7 +35,7 @@ public interface ExecutorStarter {
      * Precedes the report of a result. The driver executes the move before it delivers the report,
      * and delivers a failure instead if the move fails.
      */
-    @Nullable OutputMove planOutputMove();
+    @Nullable OutputMove planOutputMove(int threadIndex);
 
     void handleReport(ExecutorReport report);
 
@@ -46,7 +46,7 @@ public interface ExecutorStarter {
     void handleExit(int exitCode, String nativeOutput);
   }
 
-  Handle startExecutor(long heapBytes, Listener listener);
+  Handle startExecutor(ExecutorSize size, Listener listener);
 
   /** Returns whether no executor has ever started, and enough have failed that none will. */
   default boolean isPermanentlyFailing() {

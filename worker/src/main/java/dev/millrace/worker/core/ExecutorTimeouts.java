@@ -9,6 +9,9 @@ final class ExecutorTimeouts {
   /** The executor asks to be replaced much earlier, unless it waits for a disk or storage. */
   private static final long CANCEL_TIMEOUT_MILLIS = 30_000;
 
+  /** How long a shared executor may finish its other groups beside one that does not stop. */
+  private static final long RETIREMENT_TIMEOUT_MILLIS = 300_000;
+
   private static final long SUSPENSION_TIMEOUT_MILLIS = 10_000;
   private static final long MIN_SILENCE_TIMEOUT_MILLIS = 120_000;
 
@@ -28,6 +31,10 @@ final class ExecutorTimeouts {
 
   boolean hasStartTimedOut() {
     return silentMillis > MIN_SILENCE_TIMEOUT_MILLIS;
+  }
+
+  static boolean hasRetirementTimedOut(LocalGroup group) {
+    return group.cancelledMillis > RETIREMENT_TIMEOUT_MILLIS;
   }
 
   @Nullable AttemptFailure findTimeout(LocalGroup group, ExecutorStarter.Handle executor) {

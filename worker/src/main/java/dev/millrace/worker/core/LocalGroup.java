@@ -2,6 +2,7 @@ package dev.millrace.worker.core;
 
 import dev.millrace.protocol.PartitionGroups;
 import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.TransferKind;
@@ -35,8 +36,14 @@ final class LocalGroup {
 
   boolean isSent;
 
-  /** Whether it is being run a second time, because others may have exhausted the executor. */
-  boolean isRepeated;
+  /** How many executors have started it and then exited. */
+  int repetitionCount;
+
+  /** Whether it is being repeated because other members or jobs may have exhausted a limit. */
+  boolean isRepeatedForLimit;
+
+  /** Whether it needs an executor of its own, because a shared one exited while it ran. */
+  boolean runsAlone;
 
   /** Whether its executor was told to use minimal buffers. */
   boolean minimizesMemory;
@@ -85,6 +92,17 @@ final class LocalGroup {
       member.progress = AttemptProgress.newBuilder().setAttempt(member.getId()).build();
       current = member;
     }
+  }
+
+  /** Makes the remaining members start again, after their executor has exited. */
+  void prepareRepetition(long nowNanos) {
+    repetitionCount++;
+    for (LocalAttempt member : members) {
+      member.pendingFailure = null;
+      member.startNanos = OptionalLong.empty();
+      member.progress = member.progress.toBuilder().setPhase(AttemptPhase.WAITING_IN_GROUP).build();
+    }
+    listRunningMembers().stream().findFirst().ifPresent(first -> startMember(first, nowNanos));
   }
 
   /** Stores a report. Several members may report the shared fetch in turn. */

@@ -1,6 +1,7 @@
 package dev.millrace.worker.core;
 
 import com.google.protobuf.ByteString;
+import dev.millrace.format.record.JobSettings;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.JobKey;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What this worker holds for one job. */
 final class LocalJob {
+  /** One exit of a shared executor may be another job's fault, or nobody's. */
+  private static final int MAX_SHARED_EXIT_COUNT = 2;
+
   final DefineJob definition;
   final JobDisks disks;
 
@@ -42,6 +46,11 @@ final class LocalJob {
   /** The kinds of task that have exceeded their memory here, and since get minimal buffers. */
   final Set<TaskKind> memoryLimitedKinds = EnumSet.noneOf(TaskKind.class);
 
+  /** Whether its tasks cannot share a JVM. Only an executor can rule that out for a Java job. */
+  boolean needsOwnExecutors;
+
+  private int sharedExitCount;
+
   int preparationCount;
   boolean isPrepared;
   boolean isRemoved;
@@ -60,6 +69,15 @@ final class LocalJob {
     this.disks = disks;
     locations = new LocationList(definition.getJob(), epoch);
     nextCredentialRequestNanos = nowNanos;
+    var settings = new JobSettings(definition.getProgram().getSettingsMap());
+    needsOwnExecutors =
+        settings.getJobClassName().isEmpty() || !settings.getLibraryNames().isEmpty();
+  }
+
+  /** Notes that a shared executor has exited while it had groups of this job. */
+  void recordSharedExit() {
+    sharedExitCount++;
+    needsOwnExecutors |= sharedExitCount >= MAX_SHARED_EXIT_COUNT;
   }
 
   JobKey getKey() {

@@ -1,13 +1,13 @@
 package dev.millrace.worker.core;
 
 import com.google.protobuf.ByteString;
-import dev.millrace.protocol.TaskSlots;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.ExecutorCommand;
 import dev.millrace.protocol.message.ExecutorReport;
+import dev.millrace.protocol.message.ExecutorReport.BodyCase;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.worker.disk.JobPaths;
@@ -18,32 +18,14 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one group of attempts at a time in an executor, and replaces the executor whenever it exits.
- *
- * <pre>
- * STARTING --ready--> READY --kill--> KILLED;   any state --exit--> STARTING
- * </pre>
+ * One group's use of the worker's capacity, from its turn in the queue to its end. It runs the
+ * group in an executor of the pool, and decides whom an exit of that executor is charged to.
  */
-final class Slot implements ExecutorStarter.Listener {
-  private enum State {
-    STARTING,
-    READY,
-    KILLED
-  }
-
-  /** How soon an idle slot could run an attempt of some job at speed, in ascending order. */
-  enum Readiness {
-    /** The executor has another user or heap size, and an active job uses it. */
-    OTHER_JOB,
-    NEEDS_REPLACEMENT,
-    STARTING,
-    UNUSED,
-    USED,
-    SAME_JOB
-  }
-
+final class Slot {
   interface Listener {
-    /** If {@code member} was the group's last, the slot is free again when this is called. */
+    /** The group has no members any more. It precedes the report of the last one. */
+    void onSlotFreed(Slot slot);
+
     void onAttemptEnded(LocalGroup group, LocalAttempt member, AttemptEnded ended);
 
     /** All members have ended, and no executor writes the group's files any more. */
@@ -59,292 +41,198 @@ final class Slot implements ExecutorStarter.Listener {
   /** A JVM start adds many reads to a busy disk, which is worth it only if another job waits. */
   private static final long SAME_JOB_DETACH_DELAY_MILLIS = 10_000;
 
-  private final Environment environment;
-  private final long defaultHeapBytes;
+  final LocalGroup group;
+
+  private final EventTime time;
+  private final ExecutorPool pool;
   private final LeaderLink link;
   private final Listener listener;
   private final ExecutorTimeouts timeouts = new ExecutorTimeouts();
 
-  private ExecutorSession executor;
-  private long lastUseNanos;
-  private State state = State.STARTING;
-  private @Nullable LocalGroup group;
-  private boolean closed;
+  private PooledExecutor executor;
 
-  /** Whether the executor was killed because it did not become ready. */
-  private boolean hasStartTimedOut;
+  /** The thread that has the group, if it has been sent. */
+  private @Nullable ThreadSession thread;
 
-  /**
-   * Starts an executor with the heap size of {@code job}, or else with {@code defaultHeapBytes}.
-   */
-  Slot(
-      Environment environment,
-      long defaultHeapBytes,
-      LeaderLink link,
-      Listener listener,
-      @Nullable LocalJob job) {
-    this.environment = environment;
-    this.defaultHeapBytes = defaultHeapBytes;
+  /** Whether only the executor's exit can end the group. */
+  private boolean isAbandoned;
+
+  Slot(LocalGroup group, EventTime time, ExecutorPool pool, LeaderLink link, Listener listener) {
+    this.group = group;
+    this.time = time;
+    this.pool = pool;
     this.link = link;
     this.listener = listener;
-    executor = startExecutor(job);
+    group.startMember(group.members.getFirst(), time.getNanos());
+    executor = pool.selectExecutor(group);
+    executor.slots.add(this);
   }
 
-  @Nullable LocalGroup getGroup() {
-    return group;
-  }
-
-  /** Returns whether the executor is so slow to stop a cancelled group that it takes no slot. */
-  boolean isDetached() {
-    return group != null && group.cancelledMillis >= DETACH_DELAY_MILLIS;
-  }
-
-  /** Returns whether a group of {@code job} may replace a detached one. */
+  /** Returns whether its group is cancelled, and so slow to stop that {@code job} need not wait. */
   boolean isDetachedFor(LocalJob job) {
-    return group != null
-        && isDetached()
+    return group.cancelledMillis >= DETACH_DELAY_MILLIS
         && (!group.job.equals(job)
+            || executor.size.isShared()
             || group.cancelledMillis >= SAME_JOB_DETACH_DELAY_MILLIS
             || executor.process.isSuspended());
   }
 
-  Readiness rateReadiness(LocalJob job) {
-    if (state == State.KILLED) {
-      return Readiness.STARTING;
-    } else if (!isSuitable(job)) {
-      return executor.getActiveJobs().isEmpty() ? Readiness.NEEDS_REPLACEMENT : Readiness.OTHER_JOB;
-    } else if (state == State.STARTING) {
-      return Readiness.STARTING;
-    } else if (executor.getActiveJobs().contains(job)) {
-      return Readiness.SAME_JOB;
-    }
-    return isUnused() ? Readiness.UNUSED : Readiness.USED;
+  boolean isAbandoned() {
+    return isAbandoned;
   }
 
-  /** Returns whether the executor, or the one that is about to replace it, has had no job. */
-  boolean isUnused() {
-    return executor.getDefinedJobCount() == 0 || state == State.KILLED;
+  /** Returns whether an exit of the executor would now interrupt an attempt. */
+  boolean isRunningAttempt() {
+    return group.isSent && !group.isCancelled();
   }
 
-  /** Returns whether the executor is known to have run another attempt of the same task. */
-  boolean hasRunTask(LocalGroup other) {
-    return executor.hasRunAnyTask(other.taskIds);
-  }
-
-  /** Returns how many slots' memory an attempt of {@code job} takes. */
-  int countSlots(LocalJob job) {
-    return TaskSlots.countSlots(job.definition.getTaskMemoryBytes(), defaultHeapBytes);
-  }
-
-  long getLastUseNanos() {
-    return lastUseNanos;
-  }
-
-  /** Keeps the memory of all executors within what the busy ones may use. */
-  void releaseMemoryUnlessSuitable(LocalJob job) {
-    if (state == State.READY && !isSuitable(job)) {
-      executor.releaseMemory();
-    }
-  }
-
-  /** Kills the executor, unless it is still starting. Its exit starts the next one. */
-  void replaceExecutor() {
-    if (state == State.READY) {
-      killExecutor();
-    }
-  }
-
-  /** Kills the executor in any state, and fails the attempts that it runs. */
-  void abandonExecutor(AttemptFailure failure) {
-    if (group != null && group.isSent && group.current.pendingFailure == null) {
+  /** Ends the group with {@code failure} once its executor has exited, and brings that about. */
+  void abandonGroup(AttemptFailure failure) {
+    if (group.isSent && group.current.pendingFailure == null) {
       group.current.pendingFailure = failure;
     }
-    killExecutor();
+    isAbandoned = true;
+    if (group.isCancelled() && !ExecutorTimeouts.hasRetirementTimedOut(group)) {
+      executor.retire();
+    } else {
+      executor.kill();
+    }
   }
 
-  /** Returns for how long the executor has not reported on its group. */
+  /** Returns for how long the executor has not reported on the group. */
   int getSilentMillis() {
-    return group != null && group.isSent
-        ? (int) Math.min(timeouts.getSilentMillis(), Integer.MAX_VALUE)
-        : 0;
+    return group.isSent ? (int) Math.min(timeouts.getSilentMillis(), Integer.MAX_VALUE) : 0;
   }
 
-  void assignGroup(LocalGroup assigned) {
-    group = assigned;
-    assigned.startMember(assigned.members.getFirst(), environment.time().getNanos());
-    runAttemptIfReady();
-  }
-
-  /** Sends the slot's group to the executor, once that and the job's files are ready. */
+  /** Sends the group to its executor, once that and the job's files are ready. */
   void runAttemptIfReady() {
-    LocalGroup current = group;
-    if (current == null || current.isSent || state != State.READY) {
+    if (group.isSent || group.members.isEmpty() || executor.isKilled()) {
       return;
     }
-    LocalJob job = current.job;
-    if (!isSuitable(job) || (current.start.getNeedsOtherExecutor() && hasRunTask(current))) {
-      replaceExecutor();
-      return;
-    }
-    if (!job.isPrepared) {
+    LocalJob job = group.job;
+    if (!pool.isSuitable(executor, group)) {
+      changeExecutor();
+    } else if (!job.isPrepared) {
       listener.onJobNeeded(job);
-      return;
+    } else if (executor.isReady() && (job.account == null || job.storageTokens != null)) {
+      group.isSent = true;
+      group.current.startupNanos = getElapsedNanos(group.current);
+      timeouts.resetSilence();
+      thread = executor.acquireThread(this);
+      thread.sendGroup(group);
+      pool.releaseExcessMemory();
     }
-    if (job.account != null && job.storageTokens == null) {
-      return;
-    }
-    current.isSent = true;
-    current.current.startupNanos = getElapsedNanos(current.current);
-    lastUseNanos = environment.time().getNanos();
-    timeouts.resetSilence();
-    executor.sendGroup(current);
   }
 
   /** Brings a running reducer's location list up to date. */
   void forwardLocations() {
-    if (group != null && group.isSent) {
-      executor.forwardLocations(group);
+    if (thread != null) {
+      thread.forwardLocations(group);
     }
   }
 
   /** Tells the executor, if it has the member. */
   void forwardReplicaHosts(LocalAttempt member) {
-    if (group != null && group.isSent && group.members.contains(member)) {
-      executor.process.send(ExecutorCommand.newBuilder().setChangeReplicaHosts(member.definition));
+    if (thread != null && group.members.contains(member)) {
+      thread.sendCommand(ExecutorCommand.newBuilder().setChangeReplicaHosts(member.definition));
     }
   }
 
   /** Lets a running attempt of {@code job} outlast the tokens with which it started. */
   void forwardStorageTokens(LocalJob job, ByteString tokens) {
-    if (group != null && group.isSent && group.job.equals(job)) {
-      executor.process.send(ExecutorCommand.newBuilder().setStorageTokens(tokens));
+    if (thread != null && group.job.equals(job)) {
+      thread.sendCommand(ExecutorCommand.newBuilder().setStorageTokens(tokens));
     }
-  }
-
-  void resetLocations() {
-    executor.resetLocations();
-  }
-
-  void removeJob(LocalJob job) {
-    executor.removeJob(job);
   }
 
   /** Reports {@code member} as ended with {@code failure}, and makes the executor stop it. */
   void stopMember(LocalAttempt member, AttemptFailure failure) {
-    LocalGroup current = Objects.requireNonNull(group);
-    if (!current.isSent) {
+    if (thread == null) {
       failMember(member, failure);
       return;
     }
     member.isCancelled = true;
-    executor.process.send(ExecutorCommand.newBuilder().setCancelAttempt(member.getId()));
-    reportEnd(current, member, AttemptEnded.newBuilder().setFailure(failure));
+    thread.sendCommand(ExecutorCommand.newBuilder().setCancelAttempt(member.getId()));
+    reportEnd(member, AttemptEnded.newBuilder().setFailure(failure));
   }
 
   /**
    * Advances the timeouts. They count heartbeats, so a pause of the whole worker does not count.
    */
   void advanceTime(long elapsedMillis) {
-    LocalGroup current = group;
-    if (current != null && current.isCancelled()) {
-      current.cancelledMillis += elapsedMillis;
+    if (group.isCancelled()) {
+      group.cancelledMillis += elapsedMillis;
     }
-    if (state == State.STARTING) {
+    if (thread != null && !executor.isKilled()) {
       timeouts.addSilence(elapsedMillis);
-      if (timeouts.hasStartTimedOut()) {
-        hasStartTimedOut = true;
-        killExecutor();
+      if (group.current.isCancelled && group.members.contains(group.current)) {
+        group.current.cancelledMillis += elapsedMillis;
       }
-    } else if (state == State.READY && current != null && current.isSent) {
-      timeouts.addSilence(elapsedMillis);
-
-      if (current.current.isCancelled && current.members.contains(current.current)) {
-        current.current.cancelledMillis += elapsedMillis;
-      }
-      AttemptFailure timeout = timeouts.findTimeout(current, executor.process);
+      AttemptFailure timeout = timeouts.findTimeout(group, executor.process);
       if (timeout != null) {
-        abandonExecutor(timeout);
+        abandonGroup(timeout);
       }
     }
-  }
-
-  void close() {
-    closed = true;
-    killExecutor();
-  }
-
-  private long getHeapBytes(@Nullable LocalJob job) {
-    long jobBytes = job == null ? 0 : job.definition.getTaskMemoryBytes();
-    return jobBytes > 0 ? jobBytes : defaultHeapBytes;
-  }
-
-  private boolean isSuitable(LocalJob job) {
-    return executor.heapBytes == getHeapBytes(job) && executor.canRunAsUserOf(job);
-  }
-
-  private ExecutorSession startExecutor(@Nullable LocalJob job) {
-    long heapBytes = getHeapBytes(job);
-    return new ExecutorSession(environment.executors().startExecutor(heapBytes, this), heapBytes);
-  }
-
-  private void killExecutor() {
-    state = State.KILLED;
-    executor.process.kill();
   }
 
   /** Only the executor's own events end a group that it has, so the plan stays valid. */
-  @Override
-  public ExecutorStarter.@Nullable OutputMove planOutputMove() {
-    if (group == null || !group.isSent || !group.job.hasMapOutput(group.getId())) {
+  ExecutorStarter.@Nullable OutputMove planOutputMove() {
+    AttemptId id = group.getId();
+    if (!group.job.hasMapOutput(id)) {
       return null;
     }
-    AttemptId id = group.getId();
     JobPaths paths = group.job.disks.assignPaths(id);
     return new ExecutorStarter.OutputMove(
         paths.getUnfinishedOutputFile(id), paths.getMapOutputFile(id), executor.getAccount());
   }
 
-  @Override
-  public boolean isRunningAttempt() {
-    return group != null && group.isSent && !group.isCancelled();
-  }
-
-  @Override
-  public void handleReport(ExecutorReport report) {
-    if (state == State.KILLED) {
+  /** Handles a report of the thread that has the group. */
+  void handleReport(ExecutorReport report) {
+    if (isAbandoned) {
       return;
     }
     timeouts.resetSilence();
-    if (!report.getReplacementReason().isEmpty()) {
-      killExecutor();
-    }
-    LocalGroup current = group;
-    if (report.hasReady()) {
-      state = State.READY;
-      runAttemptIfReady();
-    } else if (current != null && current.isSent) {
-      LocalAttempt member = current.findMember(report.getTaskIndex());
-      if (report.getBodyCase() == ExecutorReport.BodyCase.BODY_NOT_SET) {
-        // An executor that asks to be replaced between groups has not started this one.
-        current.isSent = false;
-        failMembers(current, other -> other.isCancelled, _ -> Failures.CANCELLED);
-      } else if (member != null) {
-        handleMemberReport(current, member, report);
-      }
+    LocalAttempt member = group.findMember(report.getTaskIndex());
+    // In these two cases the thread has not started the group.
+    if (report.hasNeedsOwnExecutor() || report.getBodyCase() == BodyCase.BODY_NOT_SET) {
+      group.job.needsOwnExecutors |= report.hasNeedsOwnExecutor();
+      resendGroup();
+    } else if (member != null) {
+      handleMemberReport(member, report);
     }
   }
 
-  private void handleMemberReport(LocalGroup current, LocalAttempt member, ExecutorReport report) {
-    if (report.getTransfersCount() > 0) {
-      current.setProgress(member, member.progress, report.getTransfersList());
+  /** Ends the group, or moves it to another executor. {@code exitFailure} describes the exit. */
+  void handleExit(boolean hasStarted, AttemptFailure exitFailure) {
+    LocalAttempt cause = group.current;
+    AttemptFailure failure =
+        Failures.addDataDescription(
+            Objects.requireNonNullElse(cause.pendingFailure, exitFailure),
+            cause.progress.getDataDescription());
+    isAbandoned = true;
+    if (!group.isSent && hasStarted) {
+      resendGroup();
+    } else if (executor.size.isShared() && !isEnvironmentFault(cause.pendingFailure)) {
+      // Any of the executor's groups may have caused the exit, so it is charged to none.
+      group.runsAlone = true;
+      repeatGroup();
+    } else {
+      chargeExit(cause, failure);
     }
-    if (state == State.KILLED) {
-      current.current = member; // It caused the replacement.
+  }
+
+  private void handleMemberReport(LocalAttempt member, ExecutorReport report) {
+    if (report.getTransfersCount() > 0) {
+      group.setProgress(member, member.progress, report.getTransfersList());
+    }
+    boolean causedReplacement = !report.getReplacementReason().isEmpty();
+    if (causedReplacement) {
+      group.current = member;
     }
     switch (report.getBodyCase()) {
       case PROGRESS -> {
-        current.startMember(member, environment.time().getNanos());
-        current.setProgress(member, report.getProgress(), report.getProgress().getTransfersList());
+        group.startMember(member, time.getNanos());
+        group.setProgress(member, report.getProgress(), report.getProgress().getTransfersList());
       }
       case FETCH_FAILED -> {
         if (!member.isCancelled) {
@@ -366,87 +254,94 @@ final class Slot implements ExecutorStarter.Listener {
                 .setBlockedNanos(report.getBlockedNanos()));
       }
       case FAILURE -> {
-        if (state == State.KILLED || mayPassIfRepeated(current, report.getFailure())) {
-          member.pendingFailure = report.getFailure(); // Until the exit it can still write files.
-          current.current = member;
-          killExecutor();
+        if (causedReplacement || mayPassIfRepeated(report.getFailure())) {
+          group.current = member;
+          abandonGroup(report.getFailure()); // Until the exit it can still write files.
         } else {
           failMember(member, report.getFailure());
         }
       }
-      case READY, BODY_NOT_SET -> {}
+      case READY, NEEDS_OWN_EXECUTOR, BODY_NOT_SET -> {}
     }
   }
 
-  @Override
-  public void handleExit(int exitCode, String output) {
-    if (closed) {
-      return;
+  private void chargeExit(LocalAttempt cause, AttemptFailure failure) {
+    boolean isMemoryLimit = failure.getCause() == FailureCause.MEMORY_LIMIT;
+    if (isMemoryLimit) {
+      group.job.memoryLimitedKinds.add(group.getId().getKind());
     }
-    boolean hasStarted = state != State.STARTING && !hasStartTimedOut;
-    hasStartTimedOut = false;
-    boolean hasRunOtherJobs = executor.getDefinedJobCount() > 1;
-    long heapBytes = executor.heapBytes;
-    LocalGroup current = group;
-    state = State.STARTING;
-    timeouts.resetSilence();
-    executor = startExecutor(current == null ? null : current.job);
-    // A failed start with another job's heap size says nothing about this job.
-    if (current == null || (!current.isSent && (hasStarted || heapBytes != executor.heapBytes))) {
-      return;
-    }
-    LocalAttempt cause = current.current;
-    AttemptFailure failure =
-        hasStarted
-            ? Failures.addDataDescription(
-                Objects.requireNonNullElseGet(
-                    cause.pendingFailure, () -> Failures.describeExit(exitCode, output, heapBytes)),
-                cause.progress.getDataDescription())
-            : Failures.describeFailedStart(
-                exitCode,
-                output,
-                environment.executors().isPermanentlyFailing(),
-                heapBytes != defaultHeapBytes);
-    if (failure.getCause() == FailureCause.MEMORY_LIMIT) {
-      current.job.memoryLimitedKinds.add(current.getId().getKind());
-    }
+    group.job.needsOwnExecutors |= group.runsAlone && isRunningAttempt();
+    boolean hasRunOtherJobs = thread != null && thread.getDefinedJobCount() > 1;
     boolean isRepeated =
-        (mayPassIfRepeated(current, failure)
-                || (failure.getCause() == FailureCause.MEMORY_LIMIT && hasRunOtherJobs))
-            && current.listRunningMembers().contains(cause);
+        (mayPassIfRepeated(failure) || (isMemoryLimit && hasRunOtherJobs))
+            && group.listRunningMembers().contains(cause);
     failMembers(
-        current,
         member -> !(isRepeated && member.equals(cause)),
         member -> member.equals(cause) ? failure : Failures.GROUP_ABORTED);
     if (isRepeated) {
-      current.isSent = false;
-      current.isRepeated = true;
-      cause.pendingFailure = null;
+      group.isRepeatedForLimit = true;
+      repeatGroup();
     }
   }
 
-  /** The engine's buffers share the heap with user code, so a repetition uses minimal ones. */
-  private static boolean mayPassIfRepeated(LocalGroup current, AttemptFailure failure) {
-    return isCausedByGroup(current, failure)
-        || (failure.getCause() == FailureCause.MEMORY_LIMIT
-            && !current.minimizesMemory
-            && !current.isRepeated);
+  /** Such a failure spends no attempt, and would recur in another executor of this worker. */
+  private static boolean isEnvironmentFault(@Nullable AttemptFailure failure) {
+    return failure != null
+        && (failure.getCause() == FailureCause.WORKER_FAULT
+            || failure.getCause() == FailureCause.STORAGE_UNAVAILABLE);
   }
 
-  /** Returns whether a member may pass alone, because the others' segments count toward a limit. */
-  private static boolean isCausedByGroup(LocalGroup current, AttemptFailure failure) {
-    return current.start.getFurtherMembersCount() > 0
-        && !current.isRepeated
-        && (failure.getCause() == FailureCause.MEMORY_LIMIT
-            || failure.getCause() == FailureCause.SCRATCH_LIMIT);
+  /**
+   * The engine's buffers share the heap with user code, so a repetition uses minimal ones. A member
+   * may also pass alone, because the others' segments count toward a limit.
+   */
+  private boolean mayPassIfRepeated(AttemptFailure failure) {
+    boolean hasFurtherMembers = group.start.getFurtherMembersCount() > 0;
+    return !group.isRepeatedForLimit
+        && switch (failure.getCause()) {
+          case MEMORY_LIMIT -> hasFurtherMembers || !group.minimizesMemory;
+          case SCRATCH_LIMIT -> hasFurtherMembers;
+          default -> false;
+        };
+  }
+
+  private void repeatGroup() {
+    group.prepareRepetition(time.getNanos());
+    resendGroup();
+  }
+
+  /** Moves the members that are not cancelled to another executor. This one has stopped them. */
+  private void resendGroup() {
+    releaseThread();
+    failMembers(member -> member.isCancelled, _ -> Failures.CANCELLED);
+    if (!group.members.isEmpty() && !group.isSent) {
+      changeExecutor();
+    }
+  }
+
+  private void changeExecutor() {
+    executor.removeSlot(this);
+    isAbandoned = false;
+    executor = pool.selectExecutor(group);
+    executor.slots.add(this);
+    runAttemptIfReady();
+    pool.restoreSpares();
+  }
+
+  private void releaseThread() {
+    group.isSent = false;
+    if (thread != null) {
+      thread.slot = null;
+      thread = null;
+    }
   }
 
   private void failMembers(
-      LocalGroup current,
-      Predicate<LocalAttempt> filter,
-      Function<LocalAttempt, AttemptFailure> failures) {
-    for (LocalAttempt member : current.members.stream().filter(filter).toList()) {
-      failMember(member, failures.apply(member));
+      Predicate<LocalAttempt> filter, Function<LocalAttempt, AttemptFailure> failures) {
+    for (LocalAttempt member : group.members.stream().filter(filter).toList()) {
+      if (group.members.contains(member)) { // The listener can end members too.
+        failMember(member, failures.apply(member));
+      }
     }
   }
 
@@ -456,41 +351,42 @@ final class Slot implements ExecutorStarter.Listener {
 
   /** Removes a member that no executor runs, and reports it unless it was cancelled before. */
   private void endMember(LocalAttempt member, AttemptEnded.Builder ended) {
-    LocalGroup current = Objects.requireNonNull(group);
-    current.members.remove(member);
-    // While a later member runs, the output may be needed to explain its exit.
-    if (current.members.isEmpty() && current.isSent && state != State.STARTING) {
-      sendTaskLog(member, executor.process.takeNativeOutput());
-    }
-    if (current.members.isEmpty()) {
-      group = null;
-    } else if (!current.isSent) {
-      current.startMember(current.members.getFirst(), environment.time().getNanos());
+    group.members.remove(member);
+    boolean isLast = group.members.isEmpty();
+    if (isLast) {
+      // While a later member runs, the output may be needed to explain its exit.
+      if (group.isSent && !isAbandoned) {
+        sendTaskLog(member, executor.process.takeNativeOutput());
+      }
+      releaseThread();
+      executor.removeSlot(this);
+      listener.onSlotFreed(this);
+    } else if (!group.isSent) {
+      group.startMember(group.members.getFirst(), time.getNanos());
     }
     if (!member.isCancelled) {
-      reportEnd(current, member, ended);
+      reportEnd(member, ended);
     }
-    if (current.members.isEmpty()) {
-      listener.onGroupEnded(current);
+    if (isLast) {
+      listener.onGroupEnded(group);
     }
   }
 
-  private void reportEnd(LocalGroup current, LocalAttempt member, AttemptEnded.Builder ended) {
+  private void reportEnd(LocalAttempt member, AttemptEnded.Builder ended) {
     ended
         .setAttempt(member.getId())
         .addAllTransfers(member.progress.getTransfersList())
         .setElapsedMillis(TimeUnit.NANOSECONDS.toMillis(getElapsedNanos(member)));
-    listener.onAttemptEnded(current, member, ended.build());
+    listener.onAttemptEnded(group, member, ended.build());
   }
 
   private long getElapsedNanos(LocalAttempt member) {
-    long nowNanos = environment.time().getNanos();
-    return nowNanos - member.startNanos.orElse(nowNanos);
+    return time.getNanos() - member.startNanos.orElse(time.getNanos());
   }
 
-  private void sendTaskLog(LocalAttempt current, ByteString text) {
+  private void sendTaskLog(LocalAttempt member, ByteString text) {
     if (!text.isEmpty()) {
-      link.sendTaskLog(current.getId(), text);
+      link.sendTaskLog(member.getId(), text);
     }
   }
 }

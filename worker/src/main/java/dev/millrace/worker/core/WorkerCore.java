@@ -39,6 +39,7 @@ public final class WorkerCore {
   private final HeartbeatTransfers transfers = new HeartbeatTransfers();
   private final LeaderLink link;
   private final JobTable jobs;
+  private final ExecutorPool executors;
   private final AttemptQueue attempts;
   private final CredentialRefresher credentials;
   private final CopyTable copies;
@@ -56,7 +57,8 @@ public final class WorkerCore {
     shuffle = environment.shuffle();
     link = new LeaderLink(environment.time());
     jobs = new JobTable(environment, link);
-    attempts = new AttemptQueue(identity, environment, link, jobs, transfers);
+    executors = new ExecutorPool(identity, environment);
+    attempts = new AttemptQueue(identity, environment.time(), executors, link, jobs, transfers);
     credentials =
         new CredentialRefresher(link, attempts, environment.time(), identity.getIsolatesUsers());
     copies = new CopyTable(environment, jobs, link, transfers);
@@ -66,7 +68,7 @@ public final class WorkerCore {
   }
 
   public void startExecutors() {
-    attempts.startExecutors();
+    executors.startExecutors();
   }
 
   /** Adds the map outputs that an earlier process left in {@code paths}. */
@@ -110,7 +112,7 @@ public final class WorkerCore {
     }
     setHeartbeatInterval(registered.getHeartbeatIntervalMillis());
     jobs.resetLocations(registered.getEpoch());
-    attempts.getSlots().forEach(Slot::resetLocations);
+    executors.resetLocations();
     installer.resendRequests();
     return true;
   }
@@ -174,7 +176,7 @@ public final class WorkerCore {
   public void close() {
     link.close();
     jobs.startDeferredDiskWork();
-    attempts.getSlots().forEach(Slot::close);
+    executors.close();
   }
 
   /** Advances the timeouts by {@code elapsedMillis}, and returns the number of running attempts. */
@@ -183,10 +185,7 @@ public final class WorkerCore {
         Heartbeat.newBuilder().setFreeDiskBytes(freeDiskBytes).setDiskActivity(activity);
     attempts.advanceTime(elapsedMillis);
     for (Slot slot : attempts.getSlots()) {
-      LocalGroup group = slot.getGroup();
-      if (group == null) {
-        continue;
-      }
+      LocalGroup group = slot.group;
       for (LocalAttempt attempt : group.listRunningMembers()) {
         heartbeat.addAttempts(
             attempt.progress.toBuilder().clearTransfers().setSilentMillis(slot.getSilentMillis()));

@@ -4,6 +4,7 @@ import dev.millrace.protocol.message.ExecutorReport;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.storage.IoErrors;
 import dev.millrace.storage.identity.OsAccount;
+import dev.millrace.worker.core.ExecutorSize;
 import dev.millrace.worker.core.ExecutorStarter;
 import dev.millrace.worker.core.Failures;
 import dev.millrace.worker.disk.DataDirectories;
@@ -46,8 +47,8 @@ final class ExecutorDriver implements ExecutorStarter {
   }
 
   @Override
-  public Handle startExecutor(long heapBytes, Listener listener) {
-    ExecutorProcess process = new ExecutorProcess(heapBytes);
+  public Handle startExecutor(ExecutorSize size, Listener listener) {
+    ExecutorProcess process = new ExecutorProcess(size);
     process.start(
         launcher,
         new ExecutorProcess.Listener() {
@@ -70,7 +71,9 @@ final class ExecutorDriver implements ExecutorStarter {
             }
             ExecutorReport accepted =
                 report.hasResult()
-                    ? takeMapOutput(report, () -> hasExited ? null : listener.planOutputMove())
+                    ? takeMapOutput(
+                        report,
+                        () -> hasExited ? null : listener.planOutputMove(report.getThreadIndex()))
                     : report;
             events.runEvent(
                 () -> {

@@ -26,14 +26,15 @@ final class AttemptMonitor {
 
   private final Thread taskThread;
   private final ResourceLimits limits;
-  private final HeapGuard heapGuard = new HeapGuard();
+  private final Runnable heapCheck;
   private volatile @Nullable RunningGroup currentGroup;
   private volatile @Nullable Thread parkedThread;
   private @Nullable Thread schedulerProbe;
 
-  AttemptMonitor(Thread taskThread, ResourceLimits limits) {
+  AttemptMonitor(Thread taskThread, ResourceLimits limits, Runnable heapCheck) {
     this.taskThread = taskThread;
     this.limits = limits;
+    this.heapCheck = heapCheck;
   }
 
   void setGroup(@Nullable RunningGroup group) {
@@ -73,7 +74,7 @@ final class AttemptMonitor {
     for (long tick = 0;
         group.equals(currentGroup) && member.equals(group.findBlockingMember());
         tick++) {
-      heapGuard.checkHeap();
+      heapCheck.run();
       TaskProgress progress = member.getTaskProgress();
       group.members.forEach(RunningAttempt::reportProgress);
       if (progress != null

@@ -16,11 +16,21 @@ final class ChildProcesses {
   private final long executorId =
       Long.parseLong(System.getenv().getOrDefault(ExecutorLauncher.EXECUTOR_ID_VARIABLE, "-1"));
 
+  /** The tasks of a shared executor start no process, and must not kill one of a storage client. */
+  private final boolean isShared;
+
   // Listing a session reads all of /proc, which executors that start no process never pay for.
   private volatile boolean isUsed;
 
+  ChildProcesses(boolean isShared) {
+    this.isShared = isShared;
+  }
+
   /** Notes whether a process was started, from the thread that the JDK keeps for a minute after. */
   void detectUse() {
+    if (isShared) {
+      return;
+    }
     for (Thread thread : ThreadStacks.listAllThreads()) {
       if (thread.getName().startsWith("process reaper")) {
         isUsed = true;

@@ -1,6 +1,5 @@
 package dev.millrace.worker.executor;
 
-import com.google.protobuf.ByteString;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.TaskAccount;
 import dev.millrace.storage.FileSystem;
@@ -20,11 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExecutorIdentity {
   private final boolean isolatesUsers;
-  private final TaskTokens storageTokens = new TaskTokens();
   private volatile @Nullable String user;
-
-  // Used by the task thread.
-  private @Nullable FileSystem storage;
 
   ExecutorIdentity(boolean isolatesUsers) throws IOException {
     this.isolatesUsers = isolatesUsers;
@@ -55,17 +50,9 @@ final class ExecutorIdentity {
     }
   }
 
-  /** The running attempt uses {@code tokens} for its next connections. */
-  void setStorageTokens(ByteString tokens) throws IOException {
-    storageTokens.replaceTokens(tokens.toByteArray());
-  }
-
-  FileSystem getStorage() {
-    if (storage == null) {
-      String name = user;
-      storage =
-          name == null ? new RoutingStorage() : RoutingStorage.createForTask(name, storageTokens);
-    }
-    return storage;
+  /** Each task thread has its own, because a storage has one meter and one preference of hosts. */
+  FileSystem createStorage(TaskTokens tokens) {
+    String name = user;
+    return name == null ? new RoutingStorage() : RoutingStorage.createForTask(name, tokens);
   }
 }

@@ -9,7 +9,7 @@ import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.RunAttempt;
 import dev.millrace.protocol.transport.Frames;
 import dev.millrace.protocol.transport.MessageSender;
-import dev.millrace.worker.process.BoundedOutput;
+import dev.millrace.worker.executor.ExecutorContext.JobOfThread;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -19,28 +19,23 @@ import java.net.ProtocolException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 
 /** Connects to the worker's socket, whose path is the only argument, and handles its commands. */
 public final class ExecutorMain {
-  private static final int TASK_OUTPUT_PART_BYTES = 32 << 10;
-
   private ExecutorMain() {}
 
   public static void main(String[] arguments) {
-    PrintStream nativeError = System.err;
+    PrintStream nativeError = StandardStreams.NATIVE_ERROR;
     try (SocketChannel channel = SocketChannel.open(UnixDomainSocketAddress.of(arguments[0]))) {
       ExecutorTraining.runIfRequested();
-      BoundedOutput taskOutput = new BoundedOutput(TASK_OUTPUT_PART_BYTES);
       MessageSender<ExecutorReport> reports =
           MessageSender.start(Channels.newOutputStream(channel), channel);
       handleCommands(
-          new DataInputStream(new BufferedInputStream(Channels.newInputStream(channel))),
-          reports,
-          taskOutput);
+          new DataInputStream(new BufferedInputStream(Channels.newInputStream(channel))), reports);
     } catch (EOFException e) {
       Runtime.getRuntime().halt(0);
     } catch (IOException | RuntimeException | Error e) {
@@ -50,49 +45,62 @@ public final class ExecutorMain {
     }
   }
 
-  private static void handleCommands(
-      DataInputStream input, MessageSender<ExecutorReport> reports, BoundedOutput taskOutput)
+  private static void handleCommands(DataInputStream input, MessageSender<ExecutorReport> reports)
       throws IOException {
     ExecutorSettings settings = readCommand(input).getSettings();
     if (!settings.getBuildId().equals(BuildId.CURRENT)) {
       throw new ProtocolException(
           "another build has replaced the worker's jars; restart the worker");
     }
-    ExecutorIdentity identity = new ExecutorIdentity(settings.getIsolatesUsers());
-    TaskThread taskThread = new TaskThread(settings, identity, reports, taskOutput);
-    taskThread.start();
+    var context = new ExecutorContext(settings);
+    List<TaskThread> threads = new ArrayList<>();
+    threads.add(TaskThread.start(context, new ReportChannel(reports, 0)));
     reports.send(ExecutorReport.newBuilder().setReady(true).build());
-    Map<JobKey, ExecutorJob> jobs = new HashMap<>();
-    Function<JobKey, ExecutorJob> getJob = key -> Objects.requireNonNull(jobs.get(key));
     while (true) {
       ExecutorCommand command = readCommand(input);
-      switch (command.getBodyCase()) {
-        case BECOME_USER -> taskThread.becomeUser(command.getBecomeUser());
-        case DEFINE_JOB -> {
-          DefineJob definition = command.getDefineJob();
-          identity.requireOwnJob(definition);
-          jobs.put(definition.getJob(), new ExecutorJob(definition, settings));
-        }
-        case RELEASE_MEMORY -> taskThread.submitMemoryRelease();
-        case RUN_ATTEMPT -> {
-          RunAttempt run = command.getRunAttempt();
-          identity.setStorageTokens(run.getStorageTokens());
-          taskThread.submitAttempt(getJob.apply(run.getStart().getAttempt().getJob()), run);
-        }
-        case STORAGE_TOKENS -> identity.setStorageTokens(command.getStorageTokens());
-        case CANCEL_ATTEMPT -> taskThread.cancelAttempt(command.getCancelAttempt());
-        case CHANGE_REPLICA_HOSTS -> taskThread.changeReplicaHosts(command.getChangeReplicaHosts());
-        case LOCATION_DELTA ->
-            getJob
-                .apply(command.getLocationDelta().getJob())
-                .locations
-                .applyDelta(command.getLocationDelta());
-        case RESET_LOCATIONS -> getJob.apply(command.getResetLocations()).locations.resetList();
-        case REMOVE_JOB ->
-            taskThread.submitRemoval(Objects.requireNonNull(jobs.remove(command.getRemoveJob())));
-        case SETTINGS, BODY_NOT_SET ->
-            throw new ProtocolException("unexpected command " + command.getBodyCase());
+      if (command.getThreadIndex() == threads.size()) {
+        threads.add(TaskThread.start(context, new ReportChannel(reports, threads.size())));
       }
+      handleCommand(command, context, threads.get(command.getThreadIndex()));
+      if (command.hasDefineJob()) {
+        threads.getFirst().cancelWarmUp();
+      }
+    }
+  }
+
+  private static void handleCommand(
+      ExecutorCommand command, ExecutorContext context, TaskThread thread) throws IOException {
+    Function<JobKey, JobOfThread> toKey = job -> new JobOfThread(job, command.getThreadIndex());
+    Function<JobKey, ExecutorJob> getJob =
+        job -> Objects.requireNonNull(context.jobs.get(toKey.apply(job)));
+    switch (command.getBodyCase()) {
+      case BECOME_USER -> thread.becomeUser(command.getBecomeUser());
+      case DEFINE_JOB -> {
+        DefineJob definition = command.getDefineJob();
+        context.identity.requireOwnJob(definition);
+        context.jobs.put(
+            toKey.apply(definition.getJob()), new ExecutorJob(definition, context.settings));
+      }
+      case RELEASE_MEMORY -> thread.submitMemoryRelease();
+      case RUN_ATTEMPT -> {
+        RunAttempt run = command.getRunAttempt();
+        thread.setStorageTokens(run.getStorageTokens());
+        thread.submitAttempt(getJob.apply(run.getStart().getAttempt().getJob()), run);
+      }
+      case STORAGE_TOKENS -> thread.setStorageTokens(command.getStorageTokens());
+      case CANCEL_ATTEMPT -> thread.cancelAttempt(command.getCancelAttempt());
+      case CHANGE_REPLICA_HOSTS -> thread.changeReplicaHosts(command.getChangeReplicaHosts());
+      case LOCATION_DELTA ->
+          getJob
+              .apply(command.getLocationDelta().getJob())
+              .locations
+              .applyDelta(command.getLocationDelta());
+      case RESET_LOCATIONS -> getJob.apply(command.getResetLocations()).locations.resetList();
+      case REMOVE_JOB ->
+          thread.submitRemoval(
+              Objects.requireNonNull(context.jobs.remove(toKey.apply(command.getRemoveJob()))));
+      case SETTINGS, BODY_NOT_SET ->
+          throw new ProtocolException("unexpected command " + command.getBodyCase());
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.millrace.worker.executor;
 
-import java.io.PrintStream;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -32,7 +31,6 @@ final class HeapGuard {
 
   private static final int EXIT_CODE = 3;
 
-  private final PrintStream nativeError = System.err;
   private List<GarbageCollectorMXBean> fullCollectors = List.of();
   private List<MemoryPoolMXBean> pools = List.of();
   private long collectionCount = -1;
@@ -61,9 +59,13 @@ final class HeapGuard {
       }
     }
     if (futileCollectionCount >= MAX_FUTILE_COLLECTION_COUNT) {
-      nativeError.write(EXIT_MESSAGE, 0, EXIT_MESSAGE.length);
-      runtime.halt(EXIT_CODE);
+      haltOutOfMemory();
     }
+  }
+
+  static void haltOutOfMemory() {
+    StandardStreams.NATIVE_ERROR.write(EXIT_MESSAGE, 0, EXIT_MESSAGE.length);
+    Runtime.getRuntime().halt(EXIT_CODE);
   }
 
   private long measureLiveBytes() {

@@ -3,6 +3,7 @@ package dev.millrace.worker.executor;
 import dev.millrace.protocol.config.ByteSizes;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.runtime.javajob.JdkRegistries;
+import dev.millrace.worker.core.ExecutorSize;
 import dev.millrace.worker.process.ProcFiles;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -29,12 +30,14 @@ final class LeakDetector {
   private static final int VIRTUAL_THREAD_POLL_COUNT = 100;
 
   private final ThreadGroup taskThreads;
+  private final ExecutorSize size;
   private final Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
   private int endedJobCount;
   private @Nullable JobKey previousJob;
 
   /** Creates a detector. Threads that user code starts inherit the group {@code taskThreads}. */
-  LeakDetector(ThreadGroup taskThreads) {
+  LeakDetector(ThreadGroup taskThreads, ExecutorSize size) {
+    this.size = size;
     this.taskThreads = taskThreads;
   }
 
@@ -57,11 +60,10 @@ final class LeakDetector {
         .or(this::findRunningVirtualThread);
   }
 
-  /** Called when a job has ended. */
+  /** Called when a job has ended. A job that shares a JVM cannot start a thread. */
   Optional<String> findLeakOfJob() {
     return JdkRegistries.findChangeByJob()
-        .or(this::findLeakedThread)
-        .or(this::findDelayedTask)
+        .or(() -> size.isShared() ? Optional.empty() : findLeakedThread().or(this::findDelayedTask))
         .or(this::findLeakedNativeMemory)
         .or(this::countEndedJob);
   }
@@ -113,7 +115,7 @@ final class LeakDetector {
 
   private Optional<String> findLeakedNativeMemory() {
     long nativeBytes = ProcFiles.readOwnAnonymousBytes() - Runtime.getRuntime().totalMemory();
-    return nativeBytes > MAX_NATIVE_BYTES
+    return nativeBytes > size.capacity() * MAX_NATIVE_BYTES
         ? Optional.of("jobs left " + ByteSizes.formatBytes(nativeBytes) + " of native memory")
         : Optional.empty();
   }
@@ -139,7 +141,7 @@ final class LeakDetector {
 
   /** Checks the live heap, measured after the engine's buffers were released. */
   Optional<String> findLeakedMemory(long usedBytes) {
-    return usedBytes > Runtime.getRuntime().maxMemory() / 4 + (16 << 20)
+    return usedBytes > size.getHeapBytes() / 4 + (16 << 20)
         ? Optional.of("jobs left " + ByteSizes.formatBytes(usedBytes) + " on its heap")
         : Optional.empty();
   }

@@ -8,7 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 
-/** The loaded programs of the jobs that ran most recently. Used by the task thread only. */
+/** The loaded programs of the jobs that ran most recently. Used by one task thread. */
 final class ProgramCache {
   private static final int MIN_PROGRAM_COUNT = 4;
 
@@ -16,12 +16,23 @@ final class ProgramCache {
   private static final int MAX_PROGRAM_COUNT = 64;
 
   /** Parsed side files and libraries reduce the heap that is left for the running task. */
-  private static final long MAX_ARTIFACT_BYTES = Runtime.getRuntime().maxMemory() / 256;
+  private final long maxArtifactBytes;
 
-  private final ProgramLoader loader = new ProgramLoader();
+  private final ProgramLoader loader;
   private final LinkedHashMap<ExecutorJob, JobProgram> programs = new LinkedHashMap<>();
   private final Map<ExecutorJob, Map<Artifact, Optional<Object>>> fileKeysByJob = new HashMap<>();
   private Optional<String> resourceOfClosedProgram = Optional.empty();
+
+  ProgramCache(ProgramLoader loader, long taskMemoryBytes) {
+    this.loader = loader;
+    maxArtifactBytes = taskMemoryBytes / 256;
+  }
+
+  /** Returns whether the tasks of {@code job} may run beside others. It loads nothing. */
+  boolean canShareJvm(ExecutorJob job) {
+    return programs.containsKey(job)
+        || loader.canShareJvm(job.settings, job.paths.getArtifactDirectory());
+  }
 
   /** A program must not outlive its files: no check would see damage in one that it holds open. */
   void closeIfFilesWereReplaced(ExecutorJob job, Map<Artifact, Optional<Object>> fileKeys) {
@@ -35,7 +46,7 @@ final class ProgramCache {
     JobProgram program = programs.get(job);
     if (program == null) {
       while (programs.size() >= MAX_PROGRAM_COUNT
-          || (programs.size() >= MIN_PROGRAM_COUNT && sumArtifactBytes() > MAX_ARTIFACT_BYTES)) {
+          || (programs.size() >= MIN_PROGRAM_COUNT && sumArtifactBytes() > maxArtifactBytes)) {
         closeProgram(programs.firstEntry().getKey());
       }
       program =

@@ -37,7 +37,7 @@ final class ResourceLimits {
                     FailureCause.MEMORY_LIMIT,
                     "heap and native memory",
                     ProcFiles.readOwnAnonymousBytes(),
-                    memoryLimitBytes + NON_HEAP_ALLOWANCE_BYTES))
+                    settings.getCapacity() * (memoryLimitBytes + NON_HEAP_ALLOWANCE_BYTES)))
         .or(
             () ->
                 checkLimit(

@@ -8,7 +8,6 @@ import dev.millrace.protocol.message.ExecutorReport;
 import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.TransferTotal;
-import dev.millrace.protocol.transport.MessageSender;
 import dev.millrace.runtime.task.PendingResult;
 import dev.millrace.runtime.task.TaskAttempt;
 import dev.millrace.runtime.task.TaskProgress;
@@ -43,7 +42,7 @@ final class RunningAttempt {
 
   final TransferMeter transferMeter = new TransferMeter();
   final CompletableFuture<Boolean> end = new CompletableFuture<>();
-  private final MessageSender<ExecutorReport> reports;
+  private final ReportChannel reports;
   private final BoundedOutput taskOutput;
   private volatile @Nullable TaskAttempt task;
 
@@ -55,8 +54,7 @@ final class RunningAttempt {
   private volatile boolean cancelled;
   private volatile State state = State.WAITING;
 
-  RunningAttempt(
-      GroupMember definition, MessageSender<ExecutorReport> reports, BoundedOutput taskOutput) {
+  RunningAttempt(GroupMember definition, ReportChannel reports, BoundedOutput taskOutput) {
     this.definition = definition;
     this.reports = reports;
     this.taskOutput = taskOutput;
@@ -80,8 +78,7 @@ final class RunningAttempt {
       reports.sendAndWait(
           ExecutorReport.newBuilder()
               .setTaskIndex(getId().getTaskIndex())
-              .setProgress(AttemptProgress.newBuilder().setPhase(phase))
-              .build());
+              .setProgress(AttemptProgress.newBuilder().setPhase(phase)));
     }
     computeTimer = new ComputeTimer(usesChildProcess, transferMeter);
     state = State.COMPUTING;
@@ -189,7 +186,7 @@ final class RunningAttempt {
 
   synchronized void sendReport(ExecutorReport.Builder report) {
     if (state != State.ENDED) {
-      reports.send(report.setTaskIndex(getId().getTaskIndex()).build());
+      reports.send(report.setTaskIndex(getId().getTaskIndex()));
     }
   }
 

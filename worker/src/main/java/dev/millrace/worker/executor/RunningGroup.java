@@ -10,7 +10,6 @@ import dev.millrace.protocol.message.FetchFailed;
 import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.RunAttempt;
 import dev.millrace.protocol.message.TaskKind;
-import dev.millrace.protocol.transport.MessageSender;
 import dev.millrace.runtime.program.JobProgram;
 import dev.millrace.runtime.task.MapTask;
 import dev.millrace.runtime.task.PendingResult;
@@ -55,10 +54,7 @@ final class RunningGroup implements PartitionFetcher.Listener {
   private @Nullable ObjectStore storage;
 
   RunningGroup(
-      ExecutorJob job,
-      RunAttempt command,
-      MessageSender<ExecutorReport> reports,
-      BoundedOutput taskOutput) {
+      ExecutorJob job, RunAttempt command, ReportChannel reports, BoundedOutput taskOutput) {
     this.job = job;
     this.command = command;
     var paths = new JobPaths(Path.of(command.getJobDirectory()));
@@ -125,7 +121,7 @@ final class RunningGroup implements PartitionFetcher.Listener {
         hasAllSegments() ? AttemptPhase.REDUCING : AttemptPhase.FETCHING,
         job.settings.getJobClassName().isEmpty());
     current = member;
-    if (isFirst && command.getRepeated()) {
+    if (isFirst && command.getRepetitionCount() > 0) {
       LocalFiles.deleteRecursively(scratchDirectory);
       LocalFiles.deleteRecursively(mapOutputFile);
     }
@@ -145,7 +141,7 @@ final class RunningGroup implements PartitionFetcher.Listener {
     DefineJob definition = job.definition;
     AttemptId id = current.getId();
     String stagedFileName =
-        AttemptNames.formatName(id) + (command.getRepeated() ? "-repeated" : "");
+        AttemptNames.formatName(id) + "-repeated".repeat(command.getRepetitionCount());
     var taskDefinition =
         new TaskDefinition(
             program,

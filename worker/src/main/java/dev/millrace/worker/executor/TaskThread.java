@@ -1,7 +1,6 @@
 package dev.millrace.worker.executor;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.google.protobuf.ByteString;
 import dev.millrace.format.record.TaskFailure;
 import dev.millrace.protocol.AttemptNames;
 import dev.millrace.protocol.message.AttemptId;
@@ -11,7 +10,6 @@ import dev.millrace.protocol.message.ExecutorSettings;
 import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.RunAttempt;
 import dev.millrace.protocol.message.TaskAccount;
-import dev.millrace.protocol.transport.MessageSender;
 import dev.millrace.runtime.program.JobProgram;
 import dev.millrace.runtime.task.PendingResult;
 import dev.millrace.runtime.task.TaskResources;
@@ -21,17 +19,15 @@ import dev.millrace.shuffle.memory.TaskMemory;
 import dev.millrace.shuffle.segment.SegmentEncoding;
 import dev.millrace.shuffle.transport.ShuffleLimits;
 import dev.millrace.storage.FileSystem;
+import dev.millrace.storage.hdfs.TaskTokens;
 import dev.millrace.worker.core.Failures;
 import dev.millrace.worker.process.BoundedOutput;
 import dev.millrace.worker.process.ExecutorJvmOptions;
 import dev.millrace.worker.process.HeapTrimmer;
 import java.io.IOException;
-import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -41,75 +37,91 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Runs attempts and unloads ended jobs, in order, on the one thread that calls user code. */
+/** Runs attempts and unloads ended jobs, in order, on a thread that calls user code. */
 final class TaskThread {
   private static final long HEAP_RESERVE_BYTES = 256L << 20;
   private static final int HEAP_BYTES_PER_MINIMAL_BUDGET_BYTE = 32;
   private static final long HEAP_SLACK_BYTES = 16L << 20;
+  private static final int TASK_OUTPUT_PART_BYTES = 32 << 10;
   private static final Duration WARM_UP_DELAY = Duration.ofSeconds(1);
 
   /** Each file that is not durable yet holds buffers and connections of the storage client. */
   private static final int MAX_SYNCING_MEMBER_COUNT = 3;
 
+  private final ExecutorContext context;
   private final ExecutorSettings settings;
-  private final MessageSender<ExecutorReport> reports;
-  private final BoundedOutput taskOutput;
+  private final boolean isShared;
+  private final ReportChannel reports;
+  private final BoundedOutput taskOutput = new BoundedOutput(TASK_OUTPUT_PART_BYTES);
   private final BlockingQueue<Runnable> actions = new LinkedBlockingQueue<>();
   private final ThreadGroup threadGroup = new ThreadGroup("task");
   private final Thread thread = createThread(threadGroup, "task", this::runActions);
-  private final ExecutorIdentity identity;
+  private final TaskTokens storageTokens = new TaskTokens();
   private final ConnectionPool connections;
-  private final ProgramCache programs = new ProgramCache();
-  private final ChildProcesses children = new ChildProcesses();
-  private final LeakDetector leakDetector = new LeakDetector(threadGroup);
+  private final ProgramCache programs;
+  private final ChildProcesses children;
+  private final LeakDetector leakDetector;
   private final AttemptMonitor monitor;
   private final HeapTrimmer heapTrimmer;
   private final WarmUp warmUp;
-  private final Set<ExecutorJob> openJobs = new HashSet<>();
   private boolean needsWarmUp;
+  private @Nullable FileSystem storage;
   private TaskMemory memory;
   private boolean minimizesMemory;
   private boolean hasRunSinceCleanup;
   private final AtomicReference<@Nullable RunningGroup> latestGroup = new AtomicReference<>();
 
-  TaskThread(
-      ExecutorSettings settings,
-      ExecutorIdentity identity,
-      MessageSender<ExecutorReport> reports,
-      BoundedOutput taskOutput) {
-    this.identity = identity;
-    this.settings = settings;
+  private TaskThread(ExecutorContext context, ReportChannel reports) {
+    this.context = context;
     this.reports = reports;
-    this.taskOutput = taskOutput;
+    settings = context.settings;
+    isShared = context.size.isShared();
+    programs = new ProgramCache(context.loader, settings.getTaskMemoryBytes());
+    children = new ChildProcesses(isShared);
+    leakDetector = new LeakDetector(threadGroup, context.size);
     memory = createMemory(settings, minimizesMemory);
-    needsWarmUp = settings.getWarmsUp();
+    needsWarmUp = settings.getWarmsUp() && reports.threadIndex() == 0;
     warmUp =
         new WarmUp(
             Path.of(System.getProperty("java.io.tmpdir")),
             settings.getOffLoopback()
                 ? SegmentEncoding.forNetwork(new byte[32])
                 : SegmentEncoding.LOOPBACK,
-            actions::isEmpty);
+            () -> actions.isEmpty() && context.jobs.isEmpty());
     connections =
         new ConnectionPool(ShuffleLimits.MAX_IDLE_CONNECTIONS_PER_WORKER / settings.getSlotCount());
     heapTrimmer =
         new HeapTrimmer(
-            ExecutorJvmOptions.getYoungGenerationBytes(settings.getTaskMemoryBytes())
-                + HEAP_SLACK_BYTES);
-    monitor = new AttemptMonitor(thread, new ResourceLimits(settings, children));
+            ExecutorJvmOptions.getYoungGenerationBytes(context.size) + HEAP_SLACK_BYTES);
+    monitor =
+        new AttemptMonitor(
+            thread,
+            new ResourceLimits(settings, children),
+            isShared ? context.sharedHeap::checkHeap : new HeapGuard()::checkHeap);
   }
 
-  void start() {
-    thread.start();
-    createThread(Thread.currentThread().getThreadGroup(), "monitor", monitor::monitorAttempts)
+  static TaskThread start(ExecutorContext context, ReportChannel reports) {
+    var started = new TaskThread(context, reports);
+    started.thread.start();
+    createThread(
+            Thread.currentThread().getThreadGroup(), "monitor", started.monitor::monitorAttempts)
         .start();
+    return started;
+  }
+
+  /** The running attempt uses {@code tokens} for its next connections. */
+  void setStorageTokens(ByteString tokens) throws IOException {
+    storageTokens.replaceTokens(tokens.toByteArray());
+  }
+
+  void cancelWarmUp() {
+    warmUp.cancelTask();
   }
 
   void submitAttempt(ExecutorJob job, RunAttempt command) {
     var group = new RunningGroup(job, command, reports, taskOutput);
     latestGroup.set(group);
     actions.add(() -> runGroup(group));
-    warmUp.cancelTask();
   }
 
   /**
@@ -119,7 +131,7 @@ final class TaskThread {
     var change =
         new FutureTask<>(
             () -> {
-              identity.becomeUser(account);
+              context.identity.becomeUser(account);
               return account;
             });
     actions.add(change);
@@ -152,7 +164,6 @@ final class TaskThread {
   void submitRemoval(ExecutorJob job) {
     actions.add(
         () -> {
-          openJobs.remove(job);
           programs.closeProgram(job);
           children.killAll();
           connections.closeIdleConnections(ShuffleLimits.CLIENT_IDLE_TIMEOUT);
@@ -160,19 +171,20 @@ final class TaskThread {
               .findLeakOfJob()
               .or(programs::findAbandonedResource)
               .ifPresent(this::waitForReplacement);
-          heapTrimmer.collectIfGrown();
+          if (!isShared) { // A full collection would stop the other tasks.
+            heapTrimmer.collectIfGrown();
+          }
         });
   }
 
   /** Returns a thread whose failure ends the process. */
   private static Thread createThread(ThreadGroup group, String name, Runnable body) {
-    PrintStream nativeError = System.err;
     return Thread.ofPlatform()
         .group(group)
         .name(name)
         .uncaughtExceptionHandler(
             (_, failure) -> {
-              failure.printStackTrace(nativeError);
+              failure.printStackTrace(StandardStreams.NATIVE_ERROR);
               Runtime.getRuntime().halt(1);
             })
         .unstarted(body);
@@ -190,7 +202,7 @@ final class TaskThread {
   private void runActions() {
     while (true) {
       try {
-        boolean canWarmUp = needsWarmUp && openJobs.isEmpty();
+        boolean canWarmUp = needsWarmUp && context.jobs.isEmpty();
         Duration timeout = canWarmUp ? WARM_UP_DELAY : ShuffleLimits.CLIENT_IDLE_TIMEOUT;
         Runnable action = actions.poll(timeout.toMillis(), TimeUnit.MILLISECONDS);
         if (action != null) {
@@ -217,8 +229,13 @@ final class TaskThread {
   }
 
   private void runGroup(RunningGroup group) {
-    openJobs.add(group.job);
     leakDetector.findConflict(group.job).ifPresent(this::waitForReplacement);
+    if (isShared && !programs.canShareJvm(group.job)) {
+      latestGroup.compareAndSet(group, null);
+      reports.send(ExecutorReport.newBuilder().setNeedsOwnExecutor(true));
+      return;
+    }
+    context.sharedHeap.addThread(reports.threadIndex());
     hasRunSinceCleanup = true;
     if (minimizesMemory != group.command.getMinimizesMemory()) {
       minimizesMemory = group.command.getMinimizesMemory();
@@ -247,10 +264,7 @@ final class TaskThread {
   private boolean runMember(RunningGroup group, RunningAttempt member) {
     group.startMember(member);
     thread.setName(AttemptNames.formatName(member.getId()));
-    PrintStream stream =
-        new PrintStream(taskOutput, true, UTF_8); // A task may close or replace it.
-    System.setOut(stream);
-    System.setErr(stream);
+    StandardStreams.redirectStreams(taskOutput, isShared);
     ExecutorReport.Builder outcome = ExecutorReport.newBuilder();
     ArtifactCheck artifacts = new ArtifactCheck(group.job);
     PendingResult pending = null;
@@ -307,7 +321,9 @@ final class TaskThread {
     JobProgram program = programs.getProgram(group.job);
     long startupNanos = System.nanoTime() - startNanos;
     RunningAttempt member = group.getCurrent();
-    FileSystem storage = identity.getStorage();
+    if (storage == null) {
+      storage = context.identity.createStorage(storageTokens);
+    }
     group.applyHostPreferences(storage);
     storage.setTransferMeter(member.transferMeter);
     var resources =
@@ -359,14 +375,17 @@ final class TaskThread {
   private void releaseIdleResources() {
     hasRunSinceCleanup = false;
     connections.close();
-    releaseBuffersAndFindLeak().ifPresent(this::waitForReplacement);
+    memory = createMemory(settings, minimizesMemory);
+    if (context.sharedHeap.removeThread(reports.threadIndex())) {
+      releaseBuffersAndFindLeak().ifPresent(this::waitForReplacement);
+    }
   }
 
   /**
    * Never returns, so the worker knows that an attempt which it sends meanwhile has not started.
    */
   private void waitForReplacement(String reason) {
-    reports.send(ExecutorReport.newBuilder().setReplacementReason(reason).build());
+    reports.send(ExecutorReport.newBuilder().setReplacementReason(reason));
     while (true) {
       LockSupport.park();
     }

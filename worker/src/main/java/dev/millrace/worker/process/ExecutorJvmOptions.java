@@ -3,6 +3,8 @@ package dev.millrace.worker.process;
 import dev.millrace.runtime.collection.JdkFields;
 import dev.millrace.runtime.javajob.JitOptions;
 import dev.millrace.runtime.task.DataPathJitOptions;
+import dev.millrace.storage.replica.ReplicaReader;
+import dev.millrace.worker.core.ExecutorSize;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -41,17 +43,25 @@ public final class ExecutorJvmOptions {
 
   private static final List<String> FOOTPRINT =
       List.of(
-          "-XX:+UseSerialGC",
-          "-XX:-ShrinkHeapInSteps",
           "-XX:-UsePerfData",
           "-XX:TrimNativeHeapInterval=2000",
           "-XX:+UnlockDiagnosticVMOptions",
           "-XX:ArchiveRelocationMode=0", // Lets executors share the pages of the AOT cache.
           "-XX:-AOTAdapterCaching", // Machine code for one processor model; machines may differ.
-          "-Djdk.virtualThreadScheduler.parallelism=2",
           "-Djdk.pollerMode=1",
           "-Djdk.readPollers=1",
           "-Djdk.writePollers=1");
+
+  private static final List<String> UNSHARED_COLLECTOR =
+      List.of("-XX:+UseSerialGC", "-XX:-ShrinkHeapInSteps");
+
+  /** {@code journal/decisions/shared-executor.md} compares the collectors. */
+  private static final List<String> SHARED_COLLECTOR =
+      List.of(
+          "-XX:+UseG1GC",
+          "-XX:G1HeapRegionSize=4m", // A smaller region holds too few of a task's pages.
+          "-XX:MinHeapFreeRatio=10",
+          "-XX:MaxHeapFreeRatio=30");
 
   /**
    * For jobs that create many short strings ({@code journal/decisions/job-code-generation.md}):
@@ -66,17 +76,21 @@ public final class ExecutorJvmOptions {
 
   private ExecutorJvmOptions() {}
 
-  public static long getYoungGenerationBytes(long heapBytes) {
-    return (long) Math.clamp((heapBytes >> 20) / 16, 8, 256) << 20;
+  public static long getYoungGenerationBytes(ExecutorSize size) {
+    return size.capacity() * ((long) Math.clamp((size.taskMemoryBytes() >> 20) / 16, 8, 256) << 20);
   }
 
-  static List<String> createOptions(long heapBytes) {
+  static List<String> createOptions(ExecutorSize size) {
+    long heapBytes = size.getHeapBytes();
+    long youngBytes = getYoungGenerationBytes(size);
     List<String> options = new ArrayList<>();
     options.add("-Xmx" + (heapBytes >> 20) + "m");
-    options.add(
-        "-Xms" + Math.min(heapBytes >> 20, 2 * (getYoungGenerationBytes(heapBytes) >> 20)) + "m");
-    options.add("-Xmn" + (getYoungGenerationBytes(heapBytes) >> 20) + "m");
-    if (heapBytes >= MIN_HUGE_PAGE_HEAP_BYTES
+    options.add("-Xms" + (Math.min(heapBytes, 2 * youngBytes) >> 20) + "m");
+    options.add("-Xmn" + (youngBytes >> 20) + "m");
+    options.addAll(size.isShared() ? SHARED_COLLECTOR : UNSHARED_COLLECTOR);
+    options.add("-Djdk.virtualThreadScheduler.parallelism=" + (size.capacity() + 1));
+    options.add("-D" + ReplicaReader.TASK_MEMORY_PROPERTY + "=" + size.taskMemoryBytes());
+    if (size.taskMemoryBytes() >= MIN_HUGE_PAGE_HEAP_BYTES
         && Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
       options.add("-XX:+UseTransparentHugePages");
     }

@@ -2,6 +2,7 @@ package dev.millrace.worker.process;
 
 import dev.millrace.protocol.message.ExecutorSettings;
 import dev.millrace.protocol.security.PrivateFiles;
+import dev.millrace.worker.core.ExecutorSize;
 import dev.millrace.worker.disk.DataDirectory;
 import java.io.File;
 import java.io.IOException;
@@ -35,7 +36,9 @@ public final class ExecutorLauncher {
   private static final Pattern IDENTITY_VARIABLE =
       Pattern.compile(
           "MILLRACE_.*|KRB5(CCNAME|_KTNAME|_CLIENT_KTNAME)|HADOOP_(TOKEN.*|USER_NAME|PROXY_USER)"
-              + "|USER|LOGNAME|MAIL|TMPDIR|XDG_.*|SSH_.*|SUDO_.*|(OLD)?PWD");
+              + "|USER|LOGNAME|MAIL|TMPDIR|XDG_.*|SSH_.*|SUDO_.*|(OLD)?PWD"
+              + "|AWS_(?!(ENDPOINT_URL(_S3)?|(DEFAULT_)?REGION|CA_BUNDLE|S3_FORCE_PATH_STYLE"
+              + "|EC2_METADATA_DISABLED)$).*");
 
   // Named as text, so that the daemon loads none of the executor's classes.
   private static final String MAIN_CLASS = "dev.millrace.worker.executor.ExecutorMain";
@@ -103,7 +106,7 @@ public final class ExecutorLauncher {
         .resolve(Long.toUnsignedString(random.nextLong(), Character.MAX_RADIX));
   }
 
-  Process startProcess(Path socketFile, Path temporaryDirectory, long heapBytes)
+  Process startProcess(Path socketFile, Path temporaryDirectory, ExecutorSize size)
       throws IOException {
     PrivateFiles.createDirectories(temporaryDirectory);
     List<String> arguments = new ArrayList<>();
@@ -114,7 +117,7 @@ public final class ExecutorLauncher {
     arguments.addAll(
         List.of("/bin/sh", "-c", WATCHDOG_SCRIPT, "millrace-watchdog", Long.toString(executorId)));
     arguments.add(getJavaProgram().toString());
-    arguments.addAll(ExecutorJvmOptions.createOptions(heapBytes));
+    arguments.addAll(ExecutorJvmOptions.createOptions(size));
     arguments.addAll(extraOptions);
     arguments.add("-Djava.io.tmpdir=" + temporaryDirectory);
     Path cache = cacheFile;

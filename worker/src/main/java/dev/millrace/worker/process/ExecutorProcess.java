@@ -10,6 +10,7 @@ import dev.millrace.protocol.transport.Closeables;
 import dev.millrace.protocol.transport.Frames;
 import dev.millrace.protocol.transport.MessageSender;
 import dev.millrace.shuffle.disk.LocalFiles;
+import dev.millrace.worker.core.ExecutorSize;
 import dev.millrace.worker.core.ExecutorStarter;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -49,14 +50,14 @@ public final class ExecutorProcess implements ExecutorStarter.Handle {
   // What the JVM itself, or a child process that inherited its descriptors, prints.
   private final BoundedOutput nativeOutput = new BoundedOutput(2048);
 
-  private final long heapBytes;
+  private final ExecutorSize size;
   private volatile @Nullable MessageSender<ExecutorCommand> sender;
   private @Nullable Process process;
   private boolean killed;
   private final AtomicReference<@Nullable Listener> exitListener = new AtomicReference<>();
 
-  public ExecutorProcess(long heapBytes) {
-    this.heapBytes = heapBytes;
+  public ExecutorProcess(ExecutorSize size) {
+    this.size = size;
   }
 
   /** Starts the process in the background. */
@@ -109,7 +110,7 @@ public final class ExecutorProcess implements ExecutorStarter.Handle {
     Thread outputReader = null;
     Path temporaryDirectory = launcher.allocateTemporaryDirectory();
     try (ExecutorSocket socket = new ExecutorSocket()) {
-      Process child = launcher.startProcess(socket.getFile(), temporaryDirectory, heapBytes);
+      Process child = launcher.startProcess(socket.getFile(), temporaryDirectory, size);
       started = child;
       setProcess(child);
       outputReader =
@@ -158,7 +159,10 @@ public final class ExecutorProcess implements ExecutorStarter.Handle {
       sender = commands;
       send(
           ExecutorCommand.newBuilder()
-              .setSettings(settings.toBuilder().setTaskMemoryBytes(heapBytes)));
+              .setSettings(
+                  settings.toBuilder()
+                      .setTaskMemoryBytes(size.taskMemoryBytes())
+                      .setCapacity(size.capacity())));
       while (true) {
         listener.onReport(Frames.readFrame(input, ExecutorReport.parser(), Frames.MAX_FRAME_BYTES));
       }

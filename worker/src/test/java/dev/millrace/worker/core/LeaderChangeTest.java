@@ -23,7 +23,7 @@ final class LeaderChangeTest {
   private final SimulatedMachine machine = new SimulatedMachine(new EventSchedule(0), false, false);
   private final WorkerCore core =
       new WorkerCore(
-          Register.getDefaultInstance(),
+          Register.newBuilder().setSlotCount(1).setTaskMemoryBytes(1 << 30).build(),
           new Environment(
               new EventTime(),
               machine,

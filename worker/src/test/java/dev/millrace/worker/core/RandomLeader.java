@@ -14,6 +14,7 @@ import dev.millrace.protocol.message.JobCredentials;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.LocationDelta;
 import dev.millrace.protocol.message.LocationRequest;
+import dev.millrace.protocol.message.Program;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.Registered;
 import dev.millrace.protocol.message.StartAttempt;
@@ -48,10 +49,19 @@ final class RandomLeader {
 
   final Set<AttemptId> finishedAttempts = new LinkedHashSet<>();
 
-  /** The attempts that were current when an executor exited, and those of them that ran alone. */
+  /**
+   * The attempts that were current when an unshared executor exited, and those of them that ran
+   * alone.
+   */
   final Set<AttemptId> exitCauses = new HashSet<>();
 
   final Set<AttemptId> soleExitCauses = new HashSet<>();
+
+  /** The jobs that an executor's analysis finds unable to share a JVM. */
+  final Set<JobKey> statefulJobs = new HashSet<>();
+
+  /** The attempts that a shared executor had when it exited. */
+  final Set<AttemptId> interruptedAttempts = new HashSet<>();
 
   final Set<AttemptId> requestedCopies = new HashSet<>();
   final Set<JobKey> activeJobs = new LinkedHashSet<>();
@@ -108,10 +118,18 @@ final class RandomLeader {
           DefineJob.newBuilder()
               .setJob(key)
               .setUser(schedule.pickElement(List.of("ada", "bob")))
+              .setProgram(createProgram(/* isJava= */ schedule.random.nextInt(4) > 0))
               .setReducerCount(schedule.random.nextInt(4))
               .setTaskMemoryBytes(schedule.random.nextInt(3) * SLOT_BYTES)
               .build());
+      if (schedule.random.nextInt(4) == 0) {
+        statefulJobs.add(key);
+      }
     }
+  }
+
+  private static Program.Builder createProgram(boolean isJava) {
+    return Program.newBuilder().putAllSettings(isJava ? Map.of("java.class", "Job") : Map.of());
   }
 
   static LocationDelta createDelta(JobKey job, int firstIndex, int endIndex) {
@@ -356,9 +374,9 @@ final class RandomLeader {
     WorkerInvariant.MEMORY_IS_BOUNDED.check(idleCount >= 0 || assigned.size() == 1, heartbeat);
     List<List<AttemptId>> queued = new ArrayList<>(listGroups(runningAttempts));
     queued.removeAll(assigned);
-    // The worker starts at most one temporary executor for each slot.
+    // The worker detaches at most one cancelled group for each slot.
     boolean hasMaxExecutors =
-        executors.stream().filter(SimulatedExecutor::hasOnlyCancelledMembers).count()
+        executors.stream().mapToLong(SimulatedExecutor::countCancelledGroups).sum()
             > identity.getSlotCount();
     if (!queued.isEmpty() && !hasMaxExecutors) {
       AttemptId first = queued.getFirst().getFirst();

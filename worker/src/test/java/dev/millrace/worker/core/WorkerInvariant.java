@@ -21,19 +21,25 @@ enum WorkerInvariant {
    */
   NO_IDLE_SLOT,
 
-  /** Concurrent attempts need at most the memory of the worker's slots. */
+  /**
+   * Concurrent attempts need at most the memory of the worker's slots, and there are at most about
+   * twice as many executors as slots.
+   */
   MEMORY_IS_BOUNDED,
 
   /** A cancelled attempt ends at once, and is neither sent to an executor nor successful. */
   CANCELLATION_IS_FINAL,
 
-  /** An executor gets one attempt at a time, after its job, user, tokens, heap and directory. */
+  /** A task thread gets one group at a time, after its job, user, tokens, heap and directory. */
   EXECUTOR_IS_PREPARED,
 
   /** Nothing remains of a failed attempt or a removed job, on a disk or in an executor. */
   NOTHING_LEAKS,
 
-  /** An exit is charged only to the member that ran, and a limit only to one that ran alone. */
+  /**
+   * An exit is charged only to the member that ran in an unshared executor, and a limit only to one
+   * that ran alone. An attempt is interrupted by at most one shared executor's exit.
+   */
   ONLY_THE_CAUSE_IS_CHARGED,
   /** Only the newest leader's messages take effect. */
   ONE_LEADER;

@@ -74,8 +74,8 @@ final class WorkerSimulationTest {
     }
 
     @Override
-    public Handle startExecutor(long heapBytes, Listener listener) {
-      executors.add(new SimulatedExecutor(schedule, machine, leader, heapBytes, listener));
+    public Handle startExecutor(ExecutorSize size, Listener listener) {
+      executors.add(new SimulatedExecutor(schedule, machine, leader, size, listener));
       return executors.getLast();
     }
 
@@ -87,6 +87,7 @@ final class WorkerSimulationTest {
         time.setNanos(time.getNanos() + schedule.random.nextInt(5_000_000));
         schedule.pickElement(steps).run();
         checkRegistration();
+        checkMemory();
       }
       schedule.stopFaults();
       runUntilIdle();
@@ -142,7 +143,8 @@ final class WorkerSimulationTest {
         List.copyOf(executors).forEach(this::advanceExecutor);
         boolean hasEndedAll =
             leader.runningAttempts.isEmpty()
-                && executors.stream().noneMatch(SimulatedExecutor::hasOnlyCancelledMembers);
+                && executors.stream().allMatch(SimulatedExecutor::isInService)
+                && executors.stream().allMatch(executor -> executor.countCancelledGroups() == 0);
         sendHeartbeat(1000);
         while (schedule.deliverEvent() || machine.advanceDiskQueue() || leader.registerIfClosed()) {
           checkRegistration();
@@ -153,7 +155,7 @@ final class WorkerSimulationTest {
       }
       WorkerInvariant.ENDED_EXACTLY_ONCE.checkEqual(leader.runningAttempts, Set.of());
       NOTHING_LEAKS.check(
-          executors.stream().noneMatch(SimulatedExecutor::hasOnlyCancelledMembers),
+          executors.stream().allMatch(executor -> executor.countCancelledGroups() == 0),
           "an executor still runs a cancelled group");
       WorkerInvariant.ENDED_EXACTLY_ONCE.checkEqual(leader.requestedCopies, Set.of());
       WorkerInvariant.DEFINED_JOB_IS_SERVED.checkEqual(
@@ -166,9 +168,16 @@ final class WorkerSimulationTest {
           machine.inventoriedFiles.containsAll(machine.files), machine.files);
       NOTHING_LEAKS.checkEqual(machine.servedJobs.keySet(), leader.activeJobs);
       for (SimulatedExecutor executor : executors) {
-        Set<JobKey> jobs = executor.entryCounts.keySet();
+        Set<JobKey> jobs = executor.listJobs();
         NOTHING_LEAKS.check(leader.activeJobs.containsAll(jobs), jobs);
       }
+    }
+
+    private void checkMemory() {
+      WorkerInvariant.MEMORY_IS_BOUNDED.check(
+          executors.stream().filter(SimulatedExecutor::isInService).count()
+              <= 2 * leader.identity.getSlotCount() + 3,
+          executors);
     }
 
     private void checkRegistration() {

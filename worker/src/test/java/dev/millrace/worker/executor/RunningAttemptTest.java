@@ -26,7 +26,10 @@ final class RunningAttemptTest {
     var syncOutcome = new CompletableFuture<ExecutorReport.Builder>();
     try (MessageSender<ExecutorReport> reports = MessageSender.start(output, output)) {
       var member =
-          new RunningAttempt(GroupMember.getDefaultInstance(), reports, new BoundedOutput(100));
+          new RunningAttempt(
+              GroupMember.getDefaultInstance(),
+              new ReportChannel(reports, 0),
+              new BoundedOutput(100));
       member.start(true, AttemptPhase.REDUCING, false);
       member.startSync("tasks left 50 threads running", syncOutcome::join);
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.runtime.codec.CodecGenerator;
 import dev.millrace.runtime.codec.RecordFactoryGenerator;
+import dev.millrace.worker.core.ExecutorSize;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -39,7 +40,7 @@ final class JitDirectivesTest {
   @Test
   void everyDirectiveMatchesAMethod() throws IOException {
     List<Matcher> directives =
-        ExecutorJvmOptions.createOptions(1L << 30).stream()
+        ExecutorJvmOptions.createOptions(new ExecutorSize(1L << 30, 1)).stream()
             .filter(option -> option.startsWith("-XX:CompileCommand=") && option.contains(","))
             .map(DIRECTIVE::matcher)
             .toList();

@@ -2,6 +2,7 @@ package dev.millrace.worker.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.worker.core.ExecutorSize;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -17,7 +18,7 @@ final class MiscompilationTest {
   void executorCompilesCorrectly(int longStringCount) throws Exception {
     // The inlining directives and thresholds would hide the fault, but only from this program.
     assertProgramSucceeds(
-        ExecutorJvmOptions.createOptions(1L << 28).stream()
+        ExecutorJvmOptions.createOptions(new ExecutorSize(1L << 28, 1)).stream()
             .filter(option -> option.matches("-XX:[+-].*"))
             .toList(),
         longStringCount);

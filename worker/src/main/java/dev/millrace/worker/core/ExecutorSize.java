@@ -1,0 +1,31 @@
+package dev.millrace.worker.core;
+
+/**
+ * The heap of an executor.
+ *
+ * @param capacity how many groups it runs at once, each with {@code taskMemoryBytes}
+ */
+public record ExecutorSize(long taskMemoryBytes, int capacity) {
+  /** A larger heap loses compressed pointers, and with them the ahead-of-time cache. */
+  private static final long MAX_SHARED_HEAP_BYTES = 30L << 30;
+
+  /** Returns the size of the fewest equal executors that run {@code groupCount} groups at once. */
+  static ExecutorSize forGroups(long taskMemoryBytes, int groupCount) {
+    long maxCapacity = Math.max(1, MAX_SHARED_HEAP_BYTES / taskMemoryBytes);
+    int executorCount = (int) Math.ceilDiv(groupCount, maxCapacity);
+    return new ExecutorSize(taskMemoryBytes, Math.ceilDiv(groupCount, executorCount));
+  }
+
+  public boolean isShared() {
+    return capacity > 1;
+  }
+
+  public long getHeapBytes() {
+    return capacity * taskMemoryBytes;
+  }
+
+  /** A shared heap has room for a few groups that take no slot, such as cancelled ones. */
+  int getMaxThreadCount() {
+    return isShared() ? capacity + Math.ceilDiv(capacity, 4) : 1;
+  }
+}
