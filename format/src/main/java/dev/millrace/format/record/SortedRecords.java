@@ -31,16 +31,29 @@ public abstract class SortedRecords {
 
   /** Makes the current key that of {@code source}, without copying its bytes. */
   protected final void shareKey(SortedRecords source) {
-    keyBytes = source.keyBytes;
+    setKeyBytes(source.keyBytes);
     keyOffset = source.keyOffset;
     keyLength = source.keyLength;
   }
 
   /** Makes the current value that of {@code source}, without copying its bytes. */
   protected final void shareValue(SortedRecords source) {
-    valueBytes = source.valueBytes;
+    setValueBytes(source.valueBytes);
     valueOffset = source.valueOffset;
     valueLength = source.valueLength;
+  }
+
+  // Storing a reference costs the collector's write barrier, even if it is unchanged.
+  protected final void setKeyBytes(byte[] bytes) {
+    if (keyBytes != bytes) {
+      keyBytes = bytes;
+    }
+  }
+
+  protected final void setValueBytes(byte[] bytes) {
+    if (valueBytes != bytes) {
+      valueBytes = bytes;
+    }
   }
 
   public final byte[] getKeyBytes() {

@@ -21,8 +21,11 @@ final class ContentHash {
 
   static long hashBytes(byte[] padded, int offset, int length) {
     long seed = (length + 1L) * LENGTH_MULTIPLIER;
-    if (length > HALF_STRIPE_BYTES) {
+    if (length > STRIPE_BYTES) {
       return hashStripes(padded, offset, offset + length, seed);
+    }
+    if (length > HALF_STRIPE_BYTES) {
+      return hashStripe(padded, offset, offset + length - HALF_STRIPE_BYTES, seed);
     }
     return foldProduct(
             ByteArrays.getMaskedWord(padded, offset, length, 0) ^ PAIR_0,
@@ -36,16 +39,19 @@ final class ContentHash {
   private static long hashStripes(byte[] bytes, int start, int end, long seed) {
     int lastHalf = end - HALF_STRIPE_BYTES;
     long hash = seed;
-    for (int position = start; position < end; position += STRIPE_BYTES) {
-      int first = Math.min(position, lastHalf);
-      int second = Math.min(position + HALF_STRIPE_BYTES, lastHalf);
-      hash =
-          hashPair(bytes, first, PAIR_0, hash)
-              + hashPair(bytes, first + 2 * Long.BYTES, PAIR_1, hash)
-              + hashPair(bytes, second, PAIR_2, hash)
-              + hashPair(bytes, second + 2 * Long.BYTES, PAIR_3, hash);
-    }
-    return hash;
+    int position = start;
+    do {
+      hash = hashStripe(bytes, position, position + HALF_STRIPE_BYTES, hash);
+      position += STRIPE_BYTES;
+    } while (end - position > STRIPE_BYTES);
+    return hashStripe(bytes, Math.min(position, lastHalf), lastHalf, hash);
+  }
+
+  private static long hashStripe(byte[] bytes, int firstHalf, int secondHalf, long seed) {
+    return hashPair(bytes, firstHalf, PAIR_0, seed)
+        + hashPair(bytes, firstHalf + 2 * Long.BYTES, PAIR_1, seed)
+        + hashPair(bytes, secondHalf, PAIR_2, seed)
+        + hashPair(bytes, secondHalf + 2 * Long.BYTES, PAIR_3, seed);
   }
 
   private static long hashPair(byte[] bytes, int offset, long constant, long seed) {

@@ -98,13 +98,13 @@ public final class RecordCursor extends SortedRecords {
   public boolean nextValue() {
     if ((position == limit && !loadBlock()) || (bytes[position] & RecordWriter.KEY_FLAG) != 0) {
       // Otherwise each cursor of a merge could retain one very large value.
-      valueBytes = bytes;
+      setValueBytes(bytes);
       return false;
     }
     valueLength = readVarint() >>> 1;
     recordCount++;
     if (valueLength <= limit - position) {
-      valueBytes = bytes;
+      setValueBytes(bytes);
       valueOffset = position;
       position += valueLength;
       if (position > prefetchPosition) {

@@ -1,6 +1,7 @@
 package dev.millrace.shuffle.sort;
 
 import dev.millrace.format.record.ByteArrays;
+import dev.millrace.format.record.RecordBatch;
 import dev.millrace.shuffle.memory.TaskMemory;
 import java.util.Arrays;
 
@@ -66,6 +67,24 @@ final class KeyEntries {
         Math.min(maxLength, getSortKeyLength(otherIndex) - depth));
   }
 
+  /** Compares two sort keys that are equal in their first {@code depth} bytes, or end before. */
+  int compareKeys(int entryIndex, int otherIndex, int depth) {
+    byte[] page = arena.getPage(addresses[entryIndex]);
+    byte[] otherPage = arena.getPage(addresses[otherIndex]);
+    int offset = PageArena.getOffset(addresses[entryIndex]);
+    int otherOffset = PageArena.getOffset(addresses[otherIndex]);
+    int length = getSortKeyLength(page, offset);
+    int otherLength = getSortKeyLength(otherPage, otherOffset);
+    int remainingLength = Math.min(length, otherLength) - depth;
+    offset += SORT_KEY_OFFSET + depth;
+    otherOffset += SORT_KEY_OFFSET + depth;
+    int sharedLength =
+        ByteArrays.countSharedBytes(page, offset, otherPage, otherOffset, remainingLength);
+    return sharedLength < remainingLength
+        ? Byte.compareUnsigned(page[offset + sharedLength], otherPage[otherOffset + sharedLength])
+        : length - otherLength;
+  }
+
   /** Returns whether the entry at {@code address} has the given padded key. */
   boolean hasKey(int address, byte[] key, int offset, int length) {
     byte[] page = arena.getPage(address);
@@ -108,36 +127,56 @@ final class KeyEntries {
 
   /** Appends an entry with an unspecified payload; returns its address, or none if full. */
   int addEntry(int partition, byte[] key, int keyOffset, int keyLength, int payloadBytes) {
+    int address = allocateEntry(KEY_OFFSET + keyLength + payloadBytes);
+    if (address != PageArena.NO_ADDRESS) {
+      writeEntry(address, partition, keyLength, key, keyOffset, keyLength);
+    }
+    return address;
+  }
+
+  /**
+   * Appends an entry whose payload is a record's value, unless the buffer is full. The value's
+   * length precedes the entry, as an int, so that key and value are copied together.
+   */
+  boolean tryAddRecord(RecordBatch batch, int recordIndex) {
+    int keyOffset = batch.getKeyOffset(recordIndex);
+    int keyLength = batch.getKeyLength(recordIndex);
+    int valueLength = batch.getValueLength(recordIndex);
+    int start = allocateEntry(Integer.BYTES + KEY_OFFSET + keyLength + valueLength);
+    if (start == PageArena.NO_ADDRESS) {
+      return false;
+    }
+    ByteArrays.setInt(arena.getPage(start), PageArena.getOffset(start), valueLength);
+    writeEntry(
+        PageArena.advanceAddress(start, Integer.BYTES),
+        batch.getPartition(recordIndex),
+        keyLength,
+        batch.getBytes(),
+        keyOffset,
+        keyLength + valueLength);
+    return true;
+  }
+
+  private int allocateEntry(int length) {
     if (count == addresses.length) {
       if (count == maxCount) {
         return PageArena.NO_ADDRESS;
       }
       addresses = Arrays.copyOf(addresses, Math.min(maxCount, 2 * count + 1024));
     }
-    int address = arena.allocateBytes(KEY_OFFSET + keyLength + payloadBytes);
-    if (address != PageArena.NO_ADDRESS) {
-      writeKey(address, partition, key, keyOffset, keyLength);
-      addresses[count++] = address;
-    }
-    return address;
+    return arena.allocateBytes(length);
   }
 
-  /** Writes the part of an entry that precedes its payload. */
-  void writeKey(int address, int partition, byte[] key, int keyOffset, int keyLength) {
+  private void writeEntry(
+      int address, int partition, int keyLength, byte[] source, int offset, int length) {
     byte[] page = arena.getPage(address);
-    int offset = PageArena.getOffset(address);
-    ByteArrays.setInt(page, offset, PARTITION_BYTES + keyLength);
-    ByteArrays.setInt(page, offset + SORT_KEY_OFFSET, Integer.reverseBytes(partition));
-    ByteArrays.copyPadded(key, keyOffset, page, offset + KEY_OFFSET, keyLength);
-  }
-
-  /** Makes the written entries at {@code source[start, end)} the only numbered ones. */
-  void selectEntries(int[] source, int start, int end) {
-    count = end - start;
-    if (addresses.length < count) {
-      addresses = new int[count + count / 8];
-    }
-    System.arraycopy(source, start, addresses, 0, count);
+    int entryOffset = PageArena.getOffset(address);
+    ByteArrays.setLong(
+        page,
+        entryOffset,
+        (PARTITION_BYTES + keyLength) | Long.reverseBytes(Integer.toUnsignedLong(partition)));
+    ByteArrays.copyPadded(source, offset, page, entryOffset + KEY_OFFSET, length);
+    addresses[count++] = address;
   }
 
   void clear() {

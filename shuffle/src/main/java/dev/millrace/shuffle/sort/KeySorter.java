@@ -1,13 +1,15 @@
 package dev.millrace.shuffle.sort;
 
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts key entries, keeping equal keys in order of insertion.
  *
  * <p>Each element is one long: a normalized prefix above an entry index. One round sorts a range by
  * its prefixes, and each run of equal prefixes gets another round with prefixes of its own. Keys
- * are only ever read in loops whose loads are independent, so their cache misses overlap.
+ * are prefetched or read in loops whose loads are independent, so their cache misses overlap. Ties
+ * are resolved from first to last, so a reader can follow the sort while they are in the cache.
  */
 final class KeySorter {
   /** Set in an element of the order if its key equals that of the element before it. */
@@ -18,8 +20,15 @@ final class KeySorter {
 
   private static final int PREFETCH_COUNT = KeyEntries.MAX_PREFETCH_COUNT;
 
-  /** Elements whose keys are equal in their first {@code depth} bytes. */
-  private record Range(int start, int end, int depth, boolean isWindowEqual) {}
+  /** Comparing so few keys costs less than computing their prefixes. */
+  private static final int MAX_COMPARED_COUNT = 6;
+
+  /**
+   * Elements that are sorted by the prefixes of the window at {@code depth}.
+   *
+   * @param isExact whether equal prefixes mean equal windows
+   */
+  private record Range(int start, int end, int depth, boolean isExact) {}
 
   private final KeyEntries entries;
   private final PrefixExtractor prefixes;
@@ -37,23 +46,55 @@ final class KeySorter {
 
   /** Returns an array that starts with the flagged entry indexes in sorted order. */
   int[] sortEntries() {
-    int count = entries.getCount();
-    if (order.length < count) {
-      elements = new long[count + count / 8];
+    startSort();
+    while (!pendingRanges.isEmpty()) {
+      continueSort();
+    }
+    if (order.length < entries.getCount()) {
       order = new int[elements.length];
+    }
+    extractOrder(entries.getCount());
+    return order;
+  }
+
+  /** Sorts the entries by their first prefixes. {@link #continueSort} does the rest. */
+  void startSort() {
+    int count = entries.getCount();
+    if (elements.length < count) {
+      elements = new long[count + count / 8];
     }
     indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(count);
     initializeElements(count);
     pendingRanges.clear();
     if (count > 1) {
-      pendingRanges.add(new Range(0, count, 0, false));
+      queueRange(sortRange(0, count, 0, false));
     }
-    while (!pendingRanges.isEmpty()) {
+  }
+
+  /** Resolves some ties, and returns the position up to which the order is final. */
+  int continueSort() {
+    if (!pendingRanges.isEmpty()) {
       Range range = pendingRanges.removeLast();
-      sortRange(range.start(), range.end(), range.depth(), range.isWindowEqual());
+      int blockEnd = Math.min(range.end() - 1, range.start() + PREFETCH_COUNT);
+      prefetchTies(range.start(), blockEnd);
+      resolveTies(range, blockEnd);
     }
-    extractOrder(count);
-    return order;
+    return pendingRanges.isEmpty() ? entries.getCount() : pendingRanges.getLast().start();
+  }
+
+  /** Stores the entry addresses of a final part of the order, with {@link #DUPLICATE_FLAG}. */
+  void copyAddresses(int start, int end, int[] target) {
+    for (int position = start; position < end; position++) {
+      target[position - start] =
+          entries.getAddress(getEntryIndex(position))
+              | ((int) (elements[position] >>> 32) & DUPLICATE_FLAG);
+    }
+  }
+
+  private void queueRange(@Nullable Range range) {
+    if (range != null) {
+      pendingRanges.add(range);
+    }
   }
 
   private void initializeElements(int count) {
@@ -69,24 +110,49 @@ final class KeySorter {
     }
   }
 
-  /** Sorts a range. If {@code isWindowEqual}, its keys are also equal in the window at depth. */
-  private void sortRange(int start, int end, int depth, boolean isWindowEqual) {
-    int varyingBits =
-        isWindowEqual ? 0 : prefixes.findVaryingBits(elements, start, end, indexBits, depth);
-    while (varyingBits == 0) {
-      depth += PrefixExtractor.WINDOW_BYTES;
-      if (entries.getSortKeyLength(getEntryIndex(start)) <= depth) {
-        markDuplicates(start, end);
-        return;
+  /**
+   * Runs one round on keys that are equal in their first {@code depth} bytes and, if {@code
+   * isWindowEqual}, in the window there. Returns null if no ties remain.
+   */
+  private @Nullable Range sortRange(int start, int end, int depth, boolean isWindowEqual) {
+    while (true) {
+      if (isWindowEqual) {
+        depth += PrefixExtractor.WINDOW_BYTES;
+        if (entries.getSortKeyLength(getEntryIndex(start)) <= depth) {
+          markDuplicates(start, end);
+          return null;
+        }
       }
-      depth += countSharedBytes(start, end, depth);
-      varyingBits = prefixes.findVaryingBits(elements, start, end, indexBits, depth);
+      if (end - start <= MAX_COMPARED_COUNT) {
+        sortByComparison(start, end, depth);
+        return null;
+      }
+      if (isWindowEqual) {
+        depth += countSharedBytes(start, end, depth);
+      }
+      int varyingBits = prefixes.storePrefixes(elements, start, end, indexBits, depth);
+      if (varyingBits > 0) {
+        int prefixBits = Math.min(varyingBits, Long.SIZE - 1 - indexBits);
+        radixSorter.sortRange(elements, start, end, indexBits, indexBits + prefixBits);
+        return new Range(start, end, depth, prefixBits == varyingBits);
+      }
+      isWindowEqual = true;
     }
-    int prefixBits = Math.min(varyingBits, Long.SIZE - 1 - indexBits);
-    prefixes.storePrefixes(elements, start, end, indexBits, depth, prefixBits);
-    radixSorter.sortRange(elements, start, end, indexBits, indexBits + prefixBits);
-    for (int position = start; position < end - 1; ) {
-      position = resolveTies(position, end, depth, prefixBits == varyingBits);
+  }
+
+  private void sortByComparison(int start, int end, int depth) {
+    for (int index = start + 1; index < end; index++) {
+      int entryIndex = getEntryIndex(index);
+      int position = index;
+      int comparison;
+      while ((comparison = entries.compareKeys(getEntryIndex(position - 1), entryIndex, depth))
+          > 0) {
+        elements[position] = elements[position - 1];
+        if (--position == start) {
+          break;
+        }
+      }
+      elements[position] = comparison == 0 ? Long.MIN_VALUE | entryIndex : entryIndex;
     }
   }
 
@@ -111,25 +177,32 @@ final class KeySorter {
     return sharedLength;
   }
 
-  /** Sorts or queues the runs of ties that begin in one block; returns the position after them. */
-  private int resolveTies(int start, int end, int depth, boolean isWindowEqual) {
-    int blockEnd = Math.min(end - 1, start + PREFETCH_COUNT);
-    if (end - start > MAX_RECURSIVE_COUNT) {
-      prefetchTies(start, blockEnd);
-    }
-    int position = start;
-    while (position < blockEnd) {
+  /**
+   * Sorts the runs of ties that begin before {@code blockEnd}, up to the first long one. It queues
+   * the rest of {@code range}, and then the ties within that long run.
+   */
+  private void resolveTies(Range range, int blockEnd) {
+    int end = range.end();
+    int position = range.start();
+    Range longRun = null;
+    while (position < blockEnd && longRun == null) {
       int runStart = position++;
       while (position < end && (elements[position] ^ elements[runStart]) >>> indexBits == 0) {
         position++;
       }
-      if (position - runStart > MAX_RECURSIVE_COUNT) {
-        pendingRanges.add(new Range(runStart, position, depth, isWindowEqual));
-      } else if (position - runStart > 1) {
-        sortRange(runStart, position, depth, isWindowEqual);
+      if (position - runStart > 1) {
+        Range run = sortRange(runStart, position, range.depth(), range.isExact());
+        if (position - runStart > MAX_RECURSIVE_COUNT) {
+          longRun = run;
+        } else if (run != null) {
+          resolveTies(run, position - 1);
+        }
       }
     }
-    return position;
+    if (position < end - 1) {
+      pendingRanges.add(new Range(position, end, range.depth(), range.isExact()));
+    }
+    queueRange(longRun);
   }
 
   private void prefetchTies(int start, int end) {

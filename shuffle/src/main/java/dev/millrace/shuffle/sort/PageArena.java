@@ -2,7 +2,6 @@ package dev.millrace.shuffle.sort;
 
 import static dev.millrace.format.record.ByteArrays.CACHE_LINE_BYTES;
 
-import dev.millrace.format.record.ByteArrays;
 import dev.millrace.shuffle.memory.TaskMemory;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +20,9 @@ final class PageArena {
 
   /** The hardware prefetcher takes over in longer ranges. */
   private static final int MAX_PREFETCH_BYTES = 16 * CACHE_LINE_BYTES;
+
+  /** Word-wide and vector loads reach past the end of a range. */
+  private static final int OVERREAD_BYTES = 24;
 
   private final TaskMemory memory;
   private final int pageBytes;
@@ -74,23 +76,19 @@ final class PageArena {
     return address;
   }
 
-  /** Records that allocations were divided into {@code count} further ranges. */
-  void countSubranges(int count) {
-    allocationCount += count;
-  }
-
   /** Returns the mean length of the ranges, of which there must be at least one. */
   long getMeanLength() {
     return allocatedBytes / allocationCount;
   }
 
   /**
-   * Loads the ranges at {@code addresses[start, end)} into the cache, assuming an average length.
-   * Java has no prefetch instruction, but the processor overlaps the misses of independent loads,
-   * which makes each more than ten times cheaper than one that the next instruction waits for.
+   * Loads the ranges at {@code addresses[start, end)} into the cache, with the int before each. It
+   * assumes an average length and ignores sign bits. Java has no prefetch instruction, but the
+   * processor overlaps the misses of independent loads, which makes each more than ten times
+   * cheaper than one that the next instruction waits for.
    */
   void prefetchRanges(int[] addresses, int start, int end) {
-    int lastOffset = (int) Math.min(MAX_PREFETCH_BYTES, getMeanLength()) - 1;
+    int lastOffset = (int) Math.min(MAX_PREFETCH_BYTES, getMeanLength() + OVERREAD_BYTES) - 1;
     for (int distance = 0; distance < lastOffset; distance += 2 * CACHE_LINE_BYTES) {
       loadBytes(
           addresses,
@@ -102,31 +100,11 @@ final class PageArena {
     }
   }
 
-  /** Like {@link #prefetchRanges}, for ranges of which most directly follow their predecessor. */
-  void prefetchAscending(int[] addresses, int start, int end) {
-    int lastLength = (int) Math.min(MAX_PREFETCH_BYTES, getMeanLength()) + CACHE_LINE_BYTES;
-    int index = start;
-    while (index < end) {
-      int first = addresses[index];
-      int last;
-      do {
-        last = addresses[index++];
-      } while (index < end
-          && Integer.toUnsignedLong(addresses[index] - last)
-              <= MAX_PREFETCH_BYTES >>> ALIGNMENT_BITS
-          && (addresses[index] ^ first) >>> OFFSET_BITS == 0);
-      byte[] page = getPage(first);
-      prefetchedSum +=
-          ByteArrays.loadCacheLines(
-              page, getOffset(first), Math.min(page.length, getOffset(last) + lastLength));
-    }
-  }
-
   private void loadBytes(int[] addresses, int start, int end, int first, int second, int third) {
     int sum = 0;
     for (int index = start; index < end; index++) {
-      byte[] page = getPage(addresses[index]);
-      int offset = getOffset(addresses[index]);
+      byte[] page = getPage(addresses[index] & Integer.MAX_VALUE);
+      int offset = Math.max(0, getOffset(addresses[index]) - Integer.BYTES);
       int lastIndex = page.length - 1;
       sum += page[Math.min(offset + first, lastIndex)];
       sum += page[Math.min(offset + second, lastIndex)];

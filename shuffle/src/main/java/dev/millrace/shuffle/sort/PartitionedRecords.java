@@ -22,7 +22,7 @@ final class PartitionedRecords extends SortedRecords {
     if (!source.nextKey()) {
       return false;
     }
-    keyBytes = source.getKeyBytes();
+    setKeyBytes(source.getKeyBytes());
     partition = Integer.reverseBytes(ByteArrays.getInt(keyBytes, source.getKeyOffset()));
     keyOffset = source.getKeyOffset() + KeyEntries.PARTITION_BYTES;
     keyLength = source.getKeyLength() - KeyEntries.PARTITION_BYTES;
@@ -38,9 +38,7 @@ final class PartitionedRecords extends SortedRecords {
       context.checkCancelled();
       context.reportProgress();
     }
-    valueBytes = source.getValueBytes();
-    valueOffset = source.getValueOffset();
-    valueLength = source.getValueLength();
+    shareValue(source);
     return true;
   }
 }

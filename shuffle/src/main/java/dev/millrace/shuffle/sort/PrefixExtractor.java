@@ -14,21 +14,50 @@ final class PrefixExtractor {
 
   private static final int LENGTH_FIELD = 4;
 
+  private static final int SAMPLE_COUNT = 1024;
+
   private final KeyEntries entries;
 
   /** For each field of the window, its varying bits. */
   private final long[] masks = new long[LENGTH_FIELD + 1];
+
+  /** For each field, the bits that must not vary, or the prefixes would misorder the keys. */
+  private final long[] fixedMasks = new long[LENGTH_FIELD + 1];
+
+  /** The fields of the range's first key. */
+  private final long[] firstFields = new long[LENGTH_FIELD + 1];
 
   PrefixExtractor(KeyEntries entries) {
     this.entries = entries;
   }
 
   /**
-   * Finds the bits that vary in the windows at offset {@code depth}, and returns their number.
+   * Finds the bits that vary in the windows at offset {@code depth}, stores as many as fit above
+   * each element's index, and returns their number. A count that does not fit may be too low.
    *
    * @param elements hold entry indexes in their low {@code indexBits}
    */
-  int findVaryingBits(long[] elements, int start, int end, int indexBits, int depth) {
+  int storePrefixes(long[] elements, int start, int end, int indexBits, int depth) {
+    // A sample usually has all of the bits, which saves a pass over the keys.
+    for (int step = Math.max(1, (end - start) / SAMPLE_COUNT); ; step = 1) {
+      int varyingBits = findVaryingBits(elements, start, end, step, indexBits, depth);
+      if (varyingBits == 0 && step == 1) {
+        return 0;
+      }
+      truncateMasks(Long.SIZE - 1 - indexBits);
+      long unexpectedBits = 0;
+      for (int position = start; position < end && unexpectedBits == 0; position += SAMPLE_COUNT) {
+        int blockEnd = Math.min(end, position + SAMPLE_COUNT);
+        unexpectedBits = compressWindows(elements, position, blockEnd, indexBits, depth);
+      }
+      if (unexpectedBits == 0) {
+        return varyingBits;
+      }
+    }
+  }
+
+  private int findVaryingBits(
+      long[] elements, int start, int end, int step, int indexBits, int depth) {
     int indexMask = (1 << indexBits) - 1;
     int firstAddress = entries.getAddress((int) elements[start] & indexMask);
     byte[] firstPage = entries.arena.getPage(firstAddress);
@@ -42,7 +71,7 @@ final class PrefixExtractor {
     long varying2 = 0;
     long varying3 = 0;
     int varyingLength = 0;
-    for (int position = start + 1; position < end; position++) {
+    for (int position = end - 1; position > start; position -= step) {
       int address = entries.getAddress((int) elements[position] & indexMask);
       byte[] page = entries.arena.getPage(address);
       int length = getLengthField(page, address, depth);
@@ -52,6 +81,11 @@ final class PrefixExtractor {
       varying3 |= first3 ^ getWord(page, address, depth, length, 3);
       varyingLength |= firstLength ^ length;
     }
+    firstFields[0] = Long.reverseBytes(first0);
+    firstFields[1] = Long.reverseBytes(first1);
+    firstFields[2] = Long.reverseBytes(first2);
+    firstFields[3] = Long.reverseBytes(first3);
+    firstFields[LENGTH_FIELD] = firstLength;
     masks[0] = Long.reverseBytes(varying0);
     masks[1] = Long.reverseBytes(varying1);
     masks[2] = Long.reverseBytes(varying2);
@@ -64,37 +98,54 @@ final class PrefixExtractor {
     return bitCount;
   }
 
-  /** Stores the first {@code prefixBits} of the bits that were found above each element's index. */
-  void storePrefixes(
-      long[] elements, int start, int end, int indexBits, int depth, int prefixBits) {
-    truncateMasks(prefixBits);
+  /** Stores prefixes, and returns nonzero if a bit of {@link #fixedMasks} varies. */
+  private long compressWindows(long[] elements, int start, int end, int indexBits, int depth) {
     int indexMask = (1 << indexBits) - 1;
-    long mask0 = masks[0];
-    long mask1 = masks[1];
-    long mask2 = masks[2];
-    long mask3 = masks[3];
-    long lengthMask = masks[LENGTH_FIELD];
+    boolean needsSecondHalf = (masks[2] | fixedMasks[2]) != 0;
+    long unexpectedBits = 0;
     for (int position = start; position < end; position++) {
       int entryIndex = (int) elements[position] & indexMask;
       int address = entries.getAddress(entryIndex);
       byte[] page = entries.arena.getPage(address);
       int length = getLengthField(page, address, depth);
-      long prefix = appendWord(0, getWord(page, address, depth, length, 0), mask0);
-      prefix = appendWord(prefix, getWord(page, address, depth, length, 1), mask1);
-      prefix = appendWord(prefix, getWord(page, address, depth, length, 2), mask2);
-      prefix = appendWord(prefix, getWord(page, address, depth, length, 3), mask3);
-      elements[position] = (appendBits(prefix, length, lengthMask) << indexBits) | entryIndex;
+      long word0 = Long.reverseBytes(getWord(page, address, depth, length, 0));
+      long word1 = Long.reverseBytes(getWord(page, address, depth, length, 1));
+      long prefix = appendBits(Long.compress(word0, masks[0]), word1, masks[1]);
+      unexpectedBits |= findUnexpectedBits(word0, 0) | findUnexpectedBits(word1, 1);
+      if (needsSecondHalf) {
+        long word2 = Long.reverseBytes(getWord(page, address, depth, length, 2));
+        long word3 = Long.reverseBytes(getWord(page, address, depth, length, 3));
+        prefix = appendBits(appendBits(prefix, word2, masks[2]), word3, masks[3]);
+        prefix = appendBits(prefix, length, masks[LENGTH_FIELD]);
+        unexpectedBits |=
+            findUnexpectedBits(word2, 2)
+                | findUnexpectedBits(word3, 3)
+                | findUnexpectedBits(length, LENGTH_FIELD);
+      }
+      elements[position] = (prefix << indexBits) | entryIndex;
     }
+    return unexpectedBits;
   }
 
+  private long findUnexpectedBits(long value, int field) {
+    return (value ^ firstFields[field]) & fixedMasks[field];
+  }
+
+  /**
+   * Keeps the first {@code prefixBits} varying bits. Those from the first one dropped on are free.
+   */
   private void truncateMasks(int prefixBits) {
     int remainingBits = prefixBits;
     for (int field = 0; field < masks.length; field++) {
       int excessBits = Long.bitCount(masks[field]) - remainingBits;
-      if (excessBits > 0) {
-        masks[field] = remainingBits == 0 ? 0 : Long.expand(-1L << excessBits, masks[field]);
+      long freeMask = remainingBits < 0 ? -1 : 0;
+      if (remainingBits >= 0 && excessBits > 0) {
+        long firstDroppedBit = Long.expand(1L << (excessBits - 1), masks[field]);
+        freeMask = firstDroppedBit | (firstDroppedBit - 1);
       }
-      remainingBits -= Long.bitCount(masks[field]);
+      remainingBits = -excessBits;
+      fixedMasks[field] = ~(masks[field] | freeMask);
+      masks[field] &= ~freeMask;
     }
   }
 
@@ -106,10 +157,6 @@ final class PrefixExtractor {
   private static long getWord(byte[] page, int address, int depth, int length, int wordIndex) {
     int offset = PageArena.getOffset(address) + KeyEntries.SORT_KEY_OFFSET + depth;
     return ByteArrays.getMaskedWord(page, offset, Math.min(length, WINDOW_BYTES), wordIndex);
-  }
-
-  private static long appendWord(long prefix, long littleEndianWord, long mask) {
-    return appendBits(prefix, Long.reverseBytes(littleEndianWord), mask);
   }
 
   private static long appendBits(long prefix, long value, long mask) {

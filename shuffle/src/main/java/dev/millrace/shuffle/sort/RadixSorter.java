@@ -29,7 +29,15 @@ final class RadixSorter {
       buffer = new long[values.length];
     }
     if (count <= MAX_CACHED_COUNT || highBit - lowBit <= MAX_DIGIT_BITS) {
-      sortFromLowestDigit(values, start, count, lowBit, highBit);
+      // Twice the bits of the count separate nearly all values, unless they are skewed.
+      int countBits = Integer.SIZE - Integer.numberOfLeadingZeros(count);
+      int digitBits = Math.min(MAX_DIGIT_BITS, countBits);
+      int sortedBit =
+          Math.max(lowBit, highBit - Math.ceilDiv(2 * countBits, digitBits) * digitBits);
+      sortFromLowestDigit(values, start, count, sortedBit, highBit);
+      if (sortedBit > lowBit) {
+        sortTies(values, start, end, lowBit, sortedBit);
+      }
       return;
     }
     int shift = highBit - PARTITION_BITS;
@@ -39,6 +47,29 @@ final class RadixSorter {
     for (int bucketEnd : Arrays.copyOf(digitOffsets, 1 << PARTITION_BITS)) {
       sortRange(values, start + bucketStart, start + bucketEnd, lowBit, shift);
       bucketStart = bucketEnd;
+    }
+  }
+
+  /** Sorts each run of values that are equal from {@code highBit} up. */
+  private void sortTies(long[] values, int start, int end, int lowBit, int highBit) {
+    for (int position = start + 1; position < end; position++) {
+      if ((values[position] ^ values[position - 1]) >>> highBit == 0) {
+        int runStart = position - 1;
+        long varyingBits = 0;
+        for (;
+            position < end && (values[position] ^ values[runStart]) >>> highBit == 0;
+            position++) {
+          varyingBits |= values[position] ^ values[runStart];
+        }
+        if (varyingBits >>> lowBit != 0) {
+          sortRange(
+              values,
+              runStart,
+              position,
+              lowBit,
+              Long.SIZE - Long.numberOfLeadingZeros(varyingBits));
+        }
+      }
     }
   }
 

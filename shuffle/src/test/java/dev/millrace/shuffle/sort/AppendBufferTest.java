@@ -13,11 +13,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-class BucketBufferTest {
+class AppendBufferTest {
   private static final String ALPHABET = "\0\1ab\200\377";
 
   static IntStream listSeeds() {
@@ -31,8 +30,7 @@ class BucketBufferTest {
     var random = new Random(seed * 0x9E3779B97F4A7C15L);
     var memory = new TaskMemory(List.of(64 << 10, 2 << 20, 16 << 20).get(seed % 3));
     int partitionCount = List.of(1, 2, 7, Integer.MAX_VALUE).get(seed % 4);
-    var buffer = new BucketBuffer(memory);
-    buffer.setPartitionCount(partitionCount);
+    var buffer = new AppendBuffer(memory);
     String prefix = createText(random, random.nextInt(40));
     var expected = new TreeMap<String, List<String>>();
     for (int batchIndex = 0; batchIndex < 150; batchIndex++) {
@@ -51,26 +49,35 @@ class BucketBufferTest {
     assertThat(memory.getReservedBytes()).isZero();
   }
 
-  @Test
-  void sortsASampleWhoseSizeTimesTheBucketCountExceedsAnInt() {
-    int recordCount = 4_300_000;
-    var batch = new RecordBatch(1, 0);
-    ByteBuffer key = ByteBuffer.allocate(Integer.BYTES);
-    for (int index = recordCount - 1; index >= 0; index--) {
-      batch.addRecord(key.putInt(0, index).array(), 0, Integer.BYTES, key.array(), 0, 0);
+  /**
+   * One key in thousands differs where the others agree, so the sample of varying bits misses it.
+   */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void sortsKeysThatDifferInRareBits(int seed) {
+    var random = new Random(seed * 0x9E3779B97F4A7C15L);
+    var buffer = new AppendBuffer(new TaskMemory(16 << 20));
+    var batch = new RecordBatch(1 + seed % 2, 0);
+    byte[] template = createText(random, random.nextInt(2, 80)).getBytes(ISO_8859_1);
+    int varyingStart = random.nextInt(template.length);
+    int varyingEnd = Math.min(template.length, varyingStart + random.nextInt(14));
+    int digitCount = List.of(2, 10, 256).get(seed % 3);
+    for (int index = random.nextInt(3_000, seed % 9 == 0 ? 60_000 : 9_000); index > 0; index--) {
+      byte[] key = template.clone();
+      for (int offset = varyingStart; offset < varyingEnd; offset++) {
+        key[offset] = (byte) random.nextInt(digitCount);
+      }
+      if (random.nextInt(3_000) == 0) {
+        key[random.nextInt(key.length)] ^= (byte) (1 << random.nextInt(8));
+      }
+      int keyLength = random.nextInt(9_000) == 0 ? random.nextInt(key.length) : key.length;
+      batch.addRecord(key, 0, keyLength, ByteBuffer.allocate(4).putInt(index).array(), 0, 4);
     }
-    var buffer = new BucketBuffer(new TaskMemory(600 << 20));
-    buffer.setPartitionCount(1);
+    var expected = new TreeMap<String, List<String>>();
 
-    assertThat(buffer.addRecords(batch, 0)).isEqualTo(recordCount);
+    addBatch(buffer, batch, expected);
 
-    int sortedCount = 0;
-    SortedRecords records = buffer.sortRecords();
-    while (records.nextKey()
-        && ByteBuffer.wrap(records.getKeyBytes()).getLong(records.getKeyOffset()) == sortedCount) {
-      sortedCount++;
-    }
-    assertThat(sortedCount).isEqualTo(recordCount);
+    assertSortedAndClear(buffer, expected);
   }
 
   private static String createText(Random random, int length) {
@@ -79,7 +86,7 @@ class BucketBufferTest {
   }
 
   private static void addBatch(
-      BucketBuffer buffer, RecordBatch batch, Map<String, List<String>> expected) {
+      AppendBuffer buffer, RecordBatch batch, Map<String, List<String>> expected) {
     for (int index = 0; index < batch.getRecordCount(); ) {
       for (int end = buffer.addRecords(batch, index); index < end; index++) {
         byte[] partition = ByteBuffer.allocate(4).putInt(batch.getPartition(index)).array();
@@ -96,7 +103,7 @@ class BucketBufferTest {
   }
 
   private static void assertSortedAndClear(
-      BucketBuffer buffer, Map<String, List<String>> expected) {
+      AppendBuffer buffer, Map<String, List<String>> expected) {
     List<Map.Entry<String, List<String>>> actual = new ArrayList<>();
     for (SortedRecords records = buffer.sortRecords(); records.nextKey(); ) {
       var sortKey =
