@@ -48,6 +48,7 @@ class ModuleBoundaryTest {
               "dev.millrace.storage.routing..",
               "dev.millrace.table.commit..",
               "dev.millrace.table.directory..",
+              "dev.millrace.table.iceberg..",
               "dev.millrace.table.listing..",
               "dev.millrace.table.routing..")
           .or(
@@ -151,6 +152,7 @@ class ModuleBoundaryTest {
             "dev.millrace.table.pipeline",
             "dev.millrace.table",
             "dev.millrace.table.layout",
+            "dev.millrace.table.catalog",
             "com.google.protobuf",
             "org.jspecify..",
             "java.lang..",
@@ -179,7 +181,7 @@ class ModuleBoundaryTest {
                             .getTargetOwner()
                             .getSimpleName()
                             .matches(
-                                "Confinement|ContentDigest|KeyCheckPartition|OtherOutput|SpellingMasks|WinnerFile")
+                                "Confinement|ContentDigest|KeyCheckPartition|OtherOutput|SpellingMasks|TableMessages|TableUri|WinnerFile")
                         && !access
                             .getName()
                             .matches(
@@ -214,6 +216,17 @@ class ModuleBoundaryTest {
             "dev.millrace.shuffle.scratch..",
             "dev.millrace.runtime.task..",
             "dev.millrace.worker..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyOnePackageUsesIceberg() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("dev.millrace.table.iceberg")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.apache.iceberg..")
         .check(CLASSES);
   }
 

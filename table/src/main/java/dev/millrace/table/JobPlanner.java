@@ -9,6 +9,7 @@ import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.storage.LocatedStatus;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.table.catalog.TableMessages;
 import dev.millrace.table.manifest.InputManifest;
 import dev.millrace.table.manifest.InputSplit;
 import dev.millrace.table.manifest.ListingScope;
@@ -82,6 +83,7 @@ public final class JobPlanner {
                     request.getProgram().getSettingsMap()));
     Map<StoragePath, String> uris = new HashMap<>(); // The ranges of one file share one string.
     Map<LocatedStatus.Host, Integer> hostIndexes = new LinkedHashMap<>();
+    var tableMessages = new TableMessages();
     for (InputSplit split : splits) {
       PlannedSplit.Builder planned = PlannedSplit.newBuilder();
       for (LocatedStatus.Block block : manifest.findBlocks(split)) {
@@ -95,17 +97,22 @@ public final class JobPlanner {
         planned.addBlocks(plannedBlock);
       }
       for (InputSplit.Range range : split.ranges()) {
-        planned.addRanges(
+        InputRange.Builder message =
             InputRange.newBuilder()
                 .setUri(uris.computeIfAbsent(range.file().path(), StoragePath::toString))
                 .setFileId(range.file().fileId())
                 .setFileLength(range.file().length())
                 .setModificationTimeNanos(range.file().modificationTimeNanos())
                 .setOffset(range.offset())
-                .setLength(range.length()));
+                .setLength(range.length());
+        if (range.file().tableFile() != null) {
+          message.setTableFile(tableMessages.toMessage(range.file().tableFile()));
+        }
+        planned.addRanges(message);
       }
       plan.addSplits(planned);
     }
+    plan.putAllTableSchemas(tableMessages.getSchemas());
     for (LocatedStatus.Host host : hostIndexes.keySet()) {
       plan.addStorageHosts(
           StorageHost.newBuilder()

@@ -23,6 +23,11 @@ import java.util.List;
  * <p>A method with a {@code scope} adds the paths on which its result depends, even if it fails.
  */
 public interface TableScan {
+  /** Returns the scan that pins the input of {@code request}, with that job's catalogs. */
+  default TableScan bindRequest(JobRequest request) {
+    return this;
+  }
+
   /**
    * Returns the files that {@code uris} had at one instant, each with its version.
    *

@@ -13,6 +13,7 @@ import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.storage.FileSystem;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.routing.RoutingStorage;
+import dev.millrace.table.catalog.TableUri;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,10 @@ public final class VerifyCommand extends JobCommand {
           "the report of job " + jobId + " no longer lists all of its output files");
     }
     String outputUri = copy == null ? job.outputUri() : DataOptions.resolveUri("--output", copy);
+    if (TableUri.isTable(job.outputUri())) {
+      throw new CommandException(
+          ExitCode.USAGE, "verify checks directories, but job " + jobId + " wrote a table");
+    }
     List<String> problems;
     try (FileSystem storage = new RoutingStorage()) {
       problems =

@@ -22,8 +22,10 @@ final class OutputFileOptions {
   @Option(
       names = "--output-format",
       paramLabel = "FORMAT",
-      description = "tsv, csv, json or parquet. Default: tsv.")
-  private OutputFormat format = OutputFormat.TSV;
+      description = "tsv, csv, json or parquet. Default: tsv; for a table, parquet.")
+  private @Nullable OutputFormat chosenFormat;
+
+  OutputFormat defaultFormat = OutputFormat.TSV;
 
   @Option(names = "--output-header", description = "Start each tsv or csv file with column names.")
   private boolean hasHeader;
@@ -55,6 +57,7 @@ final class OutputFileOptions {
   private boolean allowsSchemaChange;
 
   JobSettings addToSettings(JobSettings settings) {
+    OutputFormat format = Objects.requireNonNullElse(chosenFormat, defaultFormat);
     OutputCompression defaultCompression =
         format == OutputFormat.PARQUET ? OutputCompression.ZSTD : OutputCompression.NONE;
     if (allowsSchemaChange) {

@@ -10,6 +10,7 @@ import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.protocol.config.UserPaths;
+import dev.millrace.runtime.output.OutputFormat;
 import dev.millrace.runtime.python.PythonProgram;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -103,6 +104,9 @@ public final class ProgramOptions {
 
   /** Prepares the program and combines it with {@code data}. */
   JobDefinition defineJob(DataOptions data, Path workDirectory) throws IOException {
+    if (data.hasTableOutput()) {
+      outputFiles.defaultFormat = OutputFormat.PARQUET;
+    }
     JobDefinition job = data.defineJob(prepareProgram(workDirectory));
     if (commands != null && job.maxBadRecords() > 0) {
       throw new CommandException(

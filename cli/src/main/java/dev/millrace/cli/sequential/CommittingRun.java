@@ -10,6 +10,7 @@ import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
+import dev.millrace.table.catalog.TableUri;
 import dev.millrace.table.commit.Backfill;
 import dev.millrace.table.commit.OutputCommit;
 import dev.millrace.table.layout.StagingLayout;
@@ -29,6 +30,11 @@ final class CommittingRun {
     this.job = job;
     storage = job.storage;
     String outputUri = Objects.requireNonNull(job.definition.outputUri());
+    if (TableUri.isTable(outputUri)) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "--sequential reads tables, but commits only a directory; omit it, or pass another --output");
+    }
     StoragePath output =
         job.definition.overwrite() == JobSubmission.Overwrite.NONE
             ? OutputPaths.requireAvailable(storage, StoragePath.parse(outputUri))

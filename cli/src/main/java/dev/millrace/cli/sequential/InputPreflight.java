@@ -13,6 +13,7 @@ import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.routing.RoutingStorage;
 import dev.millrace.table.TableScan;
+import dev.millrace.table.catalog.TableUri;
 import dev.millrace.table.manifest.ListingScope;
 import dev.millrace.table.pipeline.PipelineGraph;
 import dev.millrace.table.routing.TableScans;
@@ -64,7 +65,9 @@ record InputPreflight(JobDefinition job, Predicate<StoragePath> pathFilter) {
             ? PipelineGraph.selectInputUris(job.program().settings(), inputName, job.inputUris())
             : job.inputUris();
     List<String> selectedUris =
-        uris.stream().filter(uri -> pathFilter.test(StoragePath.parse(uri))).toList();
+        uris.stream()
+            .filter(uri -> !TableUri.isTable(uri) && pathFilter.test(StoragePath.parse(uri)))
+            .toList();
 
     try {
       return selectedUris.isEmpty()

@@ -9,6 +9,7 @@ import dev.millrace.cli.support.TemporaryDirectory;
 import dev.millrace.coordinator.http.api.JobSubmission;
 import dev.millrace.format.reader.SplitInput;
 import dev.millrace.format.record.JobSettings;
+import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.runtime.loader.ProgramLoader;
 import dev.millrace.runtime.program.JobProgram;
 import dev.millrace.runtime.sequential.SequentialPipeline;
@@ -22,6 +23,7 @@ import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
 import dev.millrace.storage.routing.RoutingStorage;
 import dev.millrace.table.TableScan;
+import dev.millrace.table.catalog.CatalogSettings;
 import dev.millrace.table.commit.OutputPathChecker;
 import dev.millrace.table.layout.BackfillSettings;
 import dev.millrace.table.layout.StagingLayout;
@@ -64,7 +66,7 @@ final class SequentialJob implements SequentialPipeline.Environment, AutoCloseab
   final List<InputSplit> splits;
   final PrintStream standardOutput = System.out;
 
-  private final TableScan scan = TableScans.createScan(storage);
+  private final TableScan scan;
   private final TimeZone userTimeZone = TimeZone.getDefault();
   private final Locale userLocale = Locale.getDefault();
   final JobSettings settings;
@@ -86,6 +88,10 @@ final class SequentialJob implements SequentialPipeline.Environment, AutoCloseab
                   .getRoot()
                   .toString()));
     }
+    var request = JobRequest.newBuilder().addAllInputUris(definition.inputUris());
+    request.getProgramBuilder().putAllSettings(values);
+    scan = TableScans.createScan(storage).bindRequest(request.build());
+    values.keySet().removeIf(CatalogSettings::isSecret);
     settings = new JobSettings(values);
     try {
       manifest = pinInputs(definition.inputUris(), InputPredicates.getUnionPredicate(values));

@@ -8,6 +8,7 @@ import dev.millrace.format.record.DeclaredExceptions;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.protocol.config.UserPaths;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.table.catalog.TableUri;
 import dev.millrace.table.layout.IncompleteNames;
 import dev.millrace.table.pipeline.PipelineGraph;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that name a job's input and output, and how they are divided. */
@@ -23,7 +25,8 @@ public final class DataOptions {
       names = "--input",
       paramLabel = "URI",
       arity = "1..*",
-      description = "Files, directories or globs: local paths, file: or hdfs: URIs.")
+      description =
+          "Files, directories or globs: local paths, file:, hdfs: or s3: URIs; or iceberg:CATALOG.NAMESPACE.TABLE.")
   private List<String> inputs = new ArrayList<>();
 
   @Option(
@@ -35,7 +38,8 @@ public final class DataOptions {
   @Option(
       names = "--output",
       paramLabel = "URI",
-      description = "A directory that does not exist, unless --overwrite is given.")
+      description =
+          "A directory that does not exist, unless --overwrite is given; or iceberg:CATALOG.NAMESPACE.TABLE.")
   private @Nullable String output;
 
   @Option(
@@ -65,6 +69,8 @@ public final class DataOptions {
       description = "An exception of map that means a bad record, such as ValueError.")
   private List<String> badRecordExceptions = new ArrayList<>();
 
+  @Mixin private final CatalogOptions catalogs = new CatalogOptions();
+
   /** Validates the options, and resolves relative paths against the working directory. */
   public JobDefinition defineJob(PreparedProgram program) {
     if (inputs.isEmpty() && namedInputs.isEmpty()) {
@@ -78,7 +84,9 @@ public final class DataOptions {
       OptionChecks.requireAtLeast("--reducers of a pipeline", reducerCount, 1);
     }
     List<String> uris = inputs.stream().map(input -> resolveInputUri("--input", input)).toList();
-    PipelineInputs bound = PipelineInputs.bindInputs(declareExceptions(program), uris, namedInputs);
+    PipelineInputs bound =
+        PipelineInputs.bindInputs(
+            catalogs.addToProgram(declareExceptions(program)), uris, namedInputs);
     return new JobDefinition(
         bound.program(),
         bound.uris(),
@@ -105,12 +113,19 @@ public final class DataOptions {
     }
   }
 
+  public boolean hasTableOutput() {
+    return output != null && TableUri.isTable(output);
+  }
+
   public boolean hasOutput() {
     return output != null;
   }
 
   /** Like {@link #resolveUri}. A relative input is not refused for the working directory's name. */
   public static String resolveInputUri(String option, String text) {
+    if (TableUri.isTable(text)) {
+      return resolveUri(option, text);
+    }
     StoragePath path = StoragePath.parse(resolveUri(option, text));
     // A glob, unlike a literal path, may be absent under --allow-empty-input.
     if (!path.isLocal() || !Files.exists(Path.of(text))) {
@@ -125,6 +140,10 @@ public final class DataOptions {
   /** Returns the absolute URI of {@code text}, which the user passed to {@code option}. */
   public static String resolveUri(String option, String text) {
     try {
+      if (TableUri.isTable(text)) {
+        TableUri.parse(text);
+        return text;
+      }
       return StoragePath.parse(UserPaths.expandHome(text)).toString();
     } catch (IllegalArgumentException e) {
       throw new CommandException(ExitCode.USAGE, "invalid " + option + ": " + e.getMessage(), e);

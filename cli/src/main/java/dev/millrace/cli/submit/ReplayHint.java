@@ -35,6 +35,16 @@ public final class ReplayHint {
           + ShellWords.quoteWords(option);
     }
     List<String> command = new ArrayList<>(arguments);
+    for (int index = 1; index < command.size(); index++) {
+      if (command.get(index - 1).equals("--catalog-option")
+          || command.get(index).startsWith("--catalog-option=")) {
+        command.set(
+            index,
+            command
+                .get(index)
+                .replaceFirst("(?s)(\\.(?!warehouse=|prefix=)[^.=]+=)(?!env:).*", "$1***"));
+      }
+    }
     command.addAll(option);
     return failure
         + "\nTo skip and save up to N such records, pass --max-bad-records N."

@@ -7,10 +7,14 @@ import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.JsonOption;
 import dev.millrace.coordinator.http.api.JobSubmission;
 import dev.millrace.coordinator.http.api.Json;
+import dev.millrace.table.catalog.TableUri;
+import dev.millrace.table.catalog.WriteMode;
+import dev.millrace.table.predicate.RowPredicate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Stack;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -30,11 +34,20 @@ public final class SubmitOptions {
       names = "--overwrite",
       arity = "0..1",
       preprocessor = AttachedValueOnly.class,
-      paramLabel = "all",
+      paramLabel = "all|partitions",
       fallbackValue = "",
       description =
-          "Replace an existing output directory of part files. With =all, even if partitions are dropped.")
+          "Replace an existing output directory of part files. With =all, even if partitions are dropped. A table needs =all or =partitions.")
   private @Nullable String overwrite;
+
+  @Option(names = "--append", description = "Add the rows to the output table.")
+  private boolean appends;
+
+  @Option(
+      names = "--overwrite-where",
+      paramLabel = "PREDICATE",
+      description = "Replace the output table's rows for which PREDICATE is true.")
+  private @Nullable String overwritePredicate;
 
   @Option(names = "--allow-empty-input", description = "Accept a directory or glob without files.")
   private boolean allowEmptyInput;
@@ -80,6 +93,14 @@ public final class SubmitOptions {
 
   /** Returns {@code job} with the options that decide which input and output it accepts. */
   public JobDefinition applyPathRules(JobDefinition job) {
+    if (TableUri.isTable(String.valueOf(job.outputUri()))) {
+      return applyTableRules(job);
+    }
+    if (appends || overwritePredicate != null || "partitions".equals(overwrite)) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "--append, --overwrite=partitions and --overwrite-where need an iceberg: table as --output");
+    }
     JobSubmission.Overwrite mode =
         switch (overwrite) {
           case null -> JobSubmission.Overwrite.NONE;
@@ -91,6 +112,42 @@ public final class SubmitOptions {
                   "--overwrite takes no value or 'all', but got '" + overwrite + "'");
         };
     return job.withPathRules(mode, allowEmptyInput);
+  }
+
+  private JobDefinition applyTableRules(JobDefinition job) {
+    WriteMode mode =
+        switch (overwrite) {
+          case null ->
+              appends
+                  ? WriteMode.APPEND
+                  : overwritePredicate == null ? WriteMode.CREATE : WriteMode.OVERWRITE_WHERE;
+          case "partitions" -> WriteMode.OVERWRITE_PARTITIONS;
+          case "all" -> WriteMode.OVERWRITE_ALL;
+          default -> null;
+        };
+    if (mode == null
+        || appends != (mode == WriteMode.APPEND)
+        || (overwritePredicate != null) != (mode == WriteMode.OVERWRITE_WHERE)) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "a table takes at most one of --append, --overwrite=partitions, --overwrite-where and --overwrite=all");
+    }
+
+    Map<String, String> settings = new TreeMap<>(job.program().settings());
+    settings.put(WriteMode.SETTING, mode.name());
+    if (overwritePredicate != null) {
+      try {
+        RowPredicate.parse(overwritePredicate);
+      } catch (IllegalArgumentException e) {
+        throw new CommandException(
+            ExitCode.USAGE, "--overwrite-where is malformed: " + e.getMessage(), e);
+      }
+      settings.put(WriteMode.PREDICATE_SETTING, overwritePredicate);
+    }
+    return job.withSettings(settings)
+        .withPathRules(
+            mode.isOverwrite() ? JobSubmission.Overwrite.ALL : JobSubmission.Overwrite.NONE,
+            allowEmptyInput);
   }
 
   /**

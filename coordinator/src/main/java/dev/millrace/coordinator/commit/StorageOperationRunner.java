@@ -27,10 +27,13 @@ public final class StorageOperationRunner {
   /** {@code scan} and {@code committer} have the rights of the job's submitter. */
   public StorageResult runOperation(
       StorageOperation operation, TableScan scan, OutputCommitter committer) {
-    var planner = new SubmissionChecker(scan, committer, artifacts);
     try {
       return switch (operation) {
-        case StorageOperation.PlanJob plan -> runListing(scope -> planner.planJob(plan, scope));
+        case StorageOperation.PlanJob plan ->
+            runListing(
+                scope ->
+                    new SubmissionChecker(scan.bindRequest(plan.request()), committer, artifacts)
+                        .planJob(plan, scope));
         case StorageOperation.PlanRestart restart ->
             runListing(
                 scope -> {
@@ -83,7 +86,8 @@ public final class StorageOperationRunner {
                 assemble.round(),
                 assemble.parts(),
                 assemble.badRecordFiles());
-        case StorageOperation.PlanNextStage next -> planner.planNextStage(next);
+        case StorageOperation.PlanNextStage next ->
+            new SubmissionChecker(scan, committer, artifacts).planNextStage(next);
         case StorageOperation.CommitOutput commit ->
             committer.commitOutput(
                 commit.plan(),

@@ -67,7 +67,7 @@ public final class HttpApi implements AutoCloseable {
           e);
     }
     return new HttpApi(
-        server, config.getAdvertisedHost(), adminToken, SubmissionPolicy.fromConfig(config));
+        server, config.getAdvertisedHost(), adminToken, SubmissionPolicy.fromConfig(config, keys));
   }
 
   public String getUrl() {

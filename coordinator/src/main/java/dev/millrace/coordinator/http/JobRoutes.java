@@ -66,6 +66,7 @@ final class JobRoutes {
         SubmissionDecoder.decodeSubmission(request.parseBody(JobSubmission.class), request.caller())
             .toBuilder()
             .setIsRefusalFinal(!idempotencyKey.isEmpty());
+    SubmissionDecoder.sealCatalogOptions(job, policy.sealer());
     if (job.getRequestId().isEmpty() && !idempotencyKey.isEmpty()) {
       // A hash, because a token may be derived from the key, and the request ID is logged.
       job.setRequestId(AccessTokens.hashToken(idempotencyKey));

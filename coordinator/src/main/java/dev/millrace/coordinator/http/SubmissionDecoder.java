@@ -15,6 +15,11 @@ import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.protocol.message.Program;
 import dev.millrace.protocol.message.VerifyMode;
 import dev.millrace.protocol.security.Digests;
+import dev.millrace.protocol.security.SecretSealer;
+import dev.millrace.table.catalog.CatalogSettings;
+import dev.millrace.table.catalog.TableUri;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +41,8 @@ final class SubmissionDecoder {
               "input\\.([\\w-]+\\.)?(format|encoding|delimiter|quoting|header-line|repeated-header|decimal-separator)",
               "output\\.(format|header|compression|partition-by|backfill|columns(\\..+)?|allow-schema-change)",
               "partition\\.boundaries",
+              "output\\.(mode|overwrite-where)",
+              "catalog\\..+",
               "aggregates",
               "bad-records\\.exceptions",
               "pipeline\\..+"));
@@ -107,6 +114,25 @@ final class SubmissionDecoder {
     return request.build();
   }
 
+  /** Moves the catalogs' secrets out of the settings, which are logged and sent to workers. */
+  static void sealCatalogOptions(JobRequest.Builder request, SecretSealer sealer) {
+    Map<String, String> secrets = new HashMap<>();
+    for (Map.Entry<String, String> setting : request.getProgram().getSettingsMap().entrySet()) {
+      try {
+        if (setting.getKey().startsWith(CatalogSettings.PREFIX)) {
+          CatalogSettings.checkJobSetting(setting.getKey(), setting.getValue());
+        }
+      } catch (IllegalArgumentException e) {
+        throw new ApiException(ErrorCode.INVALID, String.valueOf(e.getMessage()));
+      }
+      if (CatalogSettings.isSecret(setting.getKey())) {
+        secrets.put(setting.getKey(), setting.getValue());
+      }
+    }
+    secrets.keySet().forEach(request.getProgramBuilder()::removeSettings);
+    request.setSealedCatalogOptions(sealer.sealSecrets(request.getUser(), secrets));
+  }
+
   static String requireSha256(@Nullable String text) {
     String sha256 = requireField("sha256", text);
     if (!Digests.isSha256(sha256)) {
@@ -154,7 +180,7 @@ final class SubmissionDecoder {
   /** A relative path would be resolved against the coordinator's working directory. */
   private static String requireAbsoluteUri(String name, @Nullable String value) {
     String uri = requireField(name, value);
-    if (!uri.matches("(?s)([A-Za-z][A-Za-z0-9+.-]*:)?/.*")) {
+    if (!TableUri.isTable(uri) && !uri.matches("(?s)([A-Za-z][A-Za-z0-9+.-]*:)?/.*")) {
       throw new ApiException(
           ErrorCode.INVALID, name + " must be absolute, such as file:///logs or hdfs:///logs");
     }

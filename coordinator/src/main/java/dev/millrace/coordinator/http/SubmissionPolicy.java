@@ -4,15 +4,18 @@ import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.http.api.ErrorCode;
 import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.protocol.config.NodeConfig;
+import dev.millrace.protocol.security.ClusterKeys;
+import dev.millrace.protocol.security.SecretSealer;
 
 /**
  * Decides whose jobs the cluster accepts. Jobs that share an identity can read each other's data,
  * so by default only the operator's are accepted.
  */
-record SubmissionPolicy(boolean servesSeveralUsers) {
-  static SubmissionPolicy fromConfig(NodeConfig config) {
+record SubmissionPolicy(boolean servesSeveralUsers, SecretSealer sealer) {
+  static SubmissionPolicy fromConfig(NodeConfig config, ClusterKeys keys) {
     return new SubmissionPolicy(
-        config.get(ConfigKeys.ISOLATE_USERS) || config.get(ConfigKeys.SHARED_IDENTITY));
+        config.get(ConfigKeys.ISOLATE_USERS) || config.get(ConfigKeys.SHARED_IDENTITY),
+        new SecretSealer(keys));
   }
 
   void requireServedUser(Caller caller) {

@@ -88,6 +88,17 @@ public final class NodeConfig {
         .orElseThrow(() -> new ConfigException("the setting " + key.name() + " is required"));
   }
 
+  /** Returns the keys {@code catalog.NAME.KEY}, which Iceberg interprets, with their values. */
+  public Map<String, String> getCatalogSettings() {
+    Map<String, String> settings = new HashMap<>(values);
+    settings.keySet().removeIf(name -> !isCatalogKey(name));
+    return settings;
+  }
+
+  private static boolean isCatalogKey(String name) {
+    return name.startsWith("catalog.") && name.matches("catalog\\.[\\w-]+\\..+");
+  }
+
   /** Returns advertised-host, or else bind-host, or the host name if that is a wildcard. */
   public String getAdvertisedHost() {
     String host = find(ConfigKeys.ADVERTISED_HOST).orElseGet(() -> get(ConfigKeys.BIND_HOST));
@@ -102,7 +113,8 @@ public final class NodeConfig {
   }
 
   private static ConfigKey<?> getKey(String name) {
-    ConfigKey<?> key = ConfigKeys.getKeysByName().get(name);
+    ConfigKey<?> key =
+        isCatalogKey(name) ? ConfigKey.ofText(name, null) : ConfigKeys.getKeysByName().get(name);
     if (key == null) {
       throw new ConfigException(
           "unknown setting '"

@@ -170,7 +170,7 @@ final class PartitionedWriter implements RowWriter {
     return directory.toString();
   }
 
-  private static int findColumn(TableSchema schema, String name) {
+  static int findColumn(TableSchema schema, String name) {
     int index =
         schema.names().stream()
             .map(ColumnNames::normalizeName)

@@ -3,6 +3,8 @@ package dev.millrace.runtime.output;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.format.encoding.RowWriter;
 import dev.millrace.format.encoding.TableSchema;
+import dev.millrace.format.parquet.writer.ParquetWriter;
+import dev.millrace.format.parquet.writer.TableBinding;
 import dev.millrace.format.range.StorageFailures;
 import dev.millrace.format.record.ResultSink;
 import dev.millrace.format.record.RowShape;
@@ -18,6 +20,7 @@ import dev.millrace.runtime.codec.TableSink;
 import dev.millrace.storage.ObjectStore;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.table.catalog.TableTarget;
 import dev.millrace.table.layout.StagingLayout;
 import dev.millrace.table.pipeline.StageLayout;
 import java.util.ArrayList;
@@ -59,6 +62,10 @@ public final class TaskOutput implements AutoCloseable {
   private final OutputOptions options;
   private final FileLocator locator;
   private final TaskContext context;
+
+  /** Null unless the rows go to an Iceberg table. */
+  private final @Nullable TableTarget target;
+
   private final PartitionStore store;
   private final PartitionStore heldLines;
   private final List<PartFile> finishedFiles = new ArrayList<>();
@@ -102,13 +109,17 @@ public final class TaskOutput implements AutoCloseable {
             context.getScratchDirectory().resolve("held-lines"),
             new Limits(heldBytes, limits.scratchQuota()));
     StageSettings stage = context.getStage();
+    target =
+        stage.writesRows()
+            ? TableTarget.fromSettings(stage.settings().values()).orElse(null)
+            : null;
     recordFile =
         stage.keepsResult()
             ? createFile(StageLayout.RECORD_DIRECTORY + "/", "", OutputCompression.NONE)
             : null;
     records = recordFile == null ? null : new ResultWriter(recordFile.writer(), stage.keepsKeys());
     try {
-      if (stage.writesRows() && options.partitionColumns().isEmpty()) {
+      if (stage.writesRows() && target == null && options.partitionColumns().isEmpty()) {
         openFile("");
       }
     } catch (TaskFailure e) {
@@ -169,7 +180,9 @@ public final class TaskOutput implements AutoCloseable {
       } else {
         table.findInferredSchema().ifPresent(this::reportSchema);
       }
-      if (current != null && (options.hasHeader() || options.format() == OutputFormat.PARQUET)) {
+      if (target != null
+          || (current != null
+              && (options.hasHeader() || options.format() == OutputFormat.PARQUET))) {
         table.declareExpectedColumns();
       }
       table.finish();
@@ -209,10 +222,30 @@ public final class TaskOutput implements AutoCloseable {
   private void reportSchema(TableSchema schema) {
     context.addRowShape(
         new RowShape(
-            0, "", TableSink.describeColumns(schema.columns()), options.createEmptyFile(schema)));
+            0,
+            "",
+            TableSink.describeColumns(schema.columns()),
+            target == null ? options.createEmptyFile(schema) : new byte[0]));
   }
 
   private RowWriter createWriter(TableSchema schema) {
+    if (target != null) {
+      TableBinding binding = TableBinding.bindColumns(schema, target);
+      return TableRowWriter.create(
+          schema,
+          target,
+          binding,
+          options.partitionColumns(),
+          store,
+          directory ->
+              new ParquetWriter(
+                  schema,
+                  binding,
+                  options.compression(),
+                  openFile(directory),
+                  heldLines::storeBlock),
+          context);
+    }
     if (options.partitionColumns().isEmpty()) {
       return createFileWriter(schema, Objects.requireNonNull(current).writer());
     }
@@ -248,6 +281,9 @@ public final class TaskOutput implements AutoCloseable {
     String relativePath = directory + StagingLayout.formatPartName(context.getTaskIndex()) + suffix;
     try {
       StoragePath location = locator.locateFile(relativePath, fileCount++);
+      if (target != null) { // The file is never renamed.
+        location = location.withPath(location.path() + suffix);
+      }
       return new OpenFile(relativePath, location, new OutputWriter(storage, location, compression));
     } catch (StorageException e) {
       throw StorageFailures.toTaskFailure(e);

@@ -70,6 +70,15 @@ public final class OutputPermissions {
     createDirectory(storage, root, GROUP_BITS | OTHER_BITS, umask, tasksRunAsOwner);
   }
 
+  /** Like {@link #createStagingRoot}, for a directory whose files others will read in place. */
+  public static void createDirectories(
+      FileSystem storage, StoragePath directory, int umask, boolean tasksRunAsOwner)
+      throws StorageException {
+    if (!storage.exists(directory)) {
+      createDirectory(storage, directory, 0, umask, tasksRunAsOwner);
+    }
+  }
+
   private static void createDirectory(
       FileSystem storage, StoragePath directory, int deniedBits, int umask, boolean tasksRunAsOwner)
       throws StorageException {

@@ -29,7 +29,26 @@ import java.util.stream.Stream;
  * Scans files, directories and globs. A file's version is its ID, length and modification time. The
  * evidence is a digest of all versions, and the mount points of the local files.
  */
-public record DirectoryScan(FileSystem storage) implements TableScan {
+public record DirectoryScan(FileSystem storage, FileLister lister) implements TableScan {
+  /** Implements {@link #pinInputs}. */
+  public interface FileLister {
+    InputManifest pinInputs(
+        List<String> uris, boolean allowEmpty, RowPredicate predicate, ListingScope scope)
+        throws StorageException;
+  }
+
+  public DirectoryScan(FileSystem storage) {
+    this(
+        storage,
+        (uris, allowEmpty, predicate, scope) ->
+            InputLister.pinInputs(
+                storage,
+                uris.stream().map(StoragePath::parse).toList(),
+                allowEmpty,
+                predicate,
+                scope));
+  }
+
   private static final class InputDifferenceException extends StorageException {
     InputDifferenceException() {
       super("The input differs from the pinned one");
@@ -40,8 +59,7 @@ public record DirectoryScan(FileSystem storage) implements TableScan {
   public InputManifest pinInputs(
       List<String> uris, boolean allowEmpty, RowPredicate predicate, ListingScope scope)
       throws StorageException {
-    return InputLister.pinInputs(
-        storage, uris.stream().map(StoragePath::parse).toList(), allowEmpty, predicate, scope);
+    return lister.pinInputs(uris, allowEmpty, predicate, scope);
   }
 
   @Override

@@ -8,7 +8,7 @@ import java.util.Optional;
 /** The coordinator's state directory, in which no output may lie. */
 public record StateDirectory(FileSystem stateStorage, StoragePath root) {
   /** Reaches the canonical path {@code output} through {@code storage}. */
-  boolean containsOutput(FileSystem storage, StoragePath output) throws StorageException {
+  public boolean containsOutput(FileSystem storage, StoragePath output) throws StorageException {
     if (output.isHdfs()) { // A NameNode has any number of names and addresses.
       return root.isHdfs() && output.startsWith(output.withPath(root.path()));
     }

@@ -12,6 +12,7 @@ import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.table.commit.OutputListing;
 import dev.millrace.table.manifest.InputManifest;
+import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,12 @@ import java.util.TreeMap;
 public final class StageLayout {
   public static final String RECORD_DIRECTORY = "records";
   public static final String ROW_DIRECTORY = "rows";
+
+  /**
+   * Starts the name of a file that stands for a stage's directory where files cannot move. Each of
+   * its lines is {@code records/part-N/NAME}, and NAME is in the {@code attempts} beside it.
+   */
+  public static final String INDEX_PREFIX = "index-";
 
   private static final String LEFT_SPLIT_COUNT = "stage.left-split-count";
   private static final String LOOKUP_PREFIX = "stage.lookup-files.";
@@ -83,7 +90,9 @@ public final class StageLayout {
     private OutputListing listFiles(ObjectStore storage) throws StorageException {
       try {
         OutputListing listing =
-            OutputListing.listOutput(storage, stageDirectory.resolve(RECORD_DIRECTORY));
+            stageDirectory.getParent().getName().startsWith(INDEX_PREFIX)
+                ? listIndexedFiles(storage, stageDirectory.getParent())
+                : OutputListing.listOutput(storage, stageDirectory.resolve(RECORD_DIRECTORY));
         if (listing.files().size() != fileCount) {
           throw createChangeError();
         }
@@ -91,6 +100,18 @@ public final class StageLayout {
       } catch (PathNotFoundException _) { // A task would take it for an outage.
         throw createChangeError();
       }
+    }
+
+    private static OutputListing listIndexedFiles(ObjectStore storage, StoragePath index)
+        throws StorageException {
+      OutputListing attempts = OutputListing.listOutput(storage, index.resolve("../attempts"));
+      var files = new TreeMap<String, LocatedStatus>();
+      for (String line :
+          new String(storage.readFile(index), StandardCharsets.UTF_8).lines().toList()) {
+        String[] names = line.split("/", 3);
+        files.compute(names[1], (_, _) -> attempts.files().get(names[2]));
+      }
+      return new OutputListing(files, new TreeMap<>());
     }
 
     private StorageException createChangeError() {

@@ -9,7 +9,9 @@ import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.InputRange;
 import dev.millrace.protocol.message.JobCredentials;
 import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.security.ClusterKeys;
+import dev.millrace.protocol.security.SecretSealer;
 import dev.millrace.storage.FileSystem;
 import dev.millrace.storage.ObjectStore;
 import dev.millrace.storage.StorageException;
@@ -27,11 +29,17 @@ import dev.millrace.table.CoordinatorStorage;
 import dev.millrace.table.OutputCommitter;
 import dev.millrace.table.PathProbe;
 import dev.millrace.table.TableScan;
+import dev.millrace.table.catalog.CatalogSettings;
 import dev.millrace.table.directory.DirectoryCommitter;
 import dev.millrace.table.directory.DirectoryProbe;
 import dev.millrace.table.directory.StateDirectory;
+import dev.millrace.table.iceberg.IcebergCommitter;
+import dev.millrace.table.iceberg.IcebergScan;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -49,6 +57,7 @@ public final class RoutingCoordinatorStorage implements CoordinatorStorage {
   private final LogStore log;
   private final boolean isolatesUsers;
   private final UserStorages users;
+  private final CatalogSettings catalogs;
   private final SecureRandom random = new SecureRandom();
 
   public RoutingCoordinatorStorage(NodeConfig config) {
@@ -65,6 +74,11 @@ public final class RoutingCoordinatorStorage implements CoordinatorStorage {
             ? new ObjectLogStore(ownStorage, logRoot)
             : new DirectoryLogStore(ownStorage, logRoot);
     isolatesUsers = config.get(ConfigKeys.ISOLATE_USERS);
+    catalogs =
+        new CatalogSettings(
+            config.getCatalogSettings(),
+            !isolatesUsers,
+            sealedOptions -> openSecrets(config, sealedOptions));
     users =
         new UserStorages(
             config.get(ConfigKeys.MIN_USER_ID), !config.get(ConfigKeys.SHARED_IDENTITY));
@@ -96,11 +110,11 @@ public final class RoutingCoordinatorStorage implements CoordinatorStorage {
 
   @Override
   public OutputCommitter getCommitter(String user, boolean isAccepted) {
-    return new DirectoryCommitter(
-        getStorage(user, isAccepted),
-        new StateDirectory(ownStorage, stateDirectory),
-        isolatesUsers,
-        random);
+    FileSystem storage = getStorage(user, isAccepted);
+    var state = new StateDirectory(ownStorage, stateDirectory);
+    return RoutingCommitter.create(
+        new DirectoryCommitter(storage, state, isolatesUsers, random),
+        () -> new IcebergCommitter(storage, catalogs, state, isolatesUsers));
   }
 
   @Override
@@ -133,7 +147,7 @@ public final class RoutingCoordinatorStorage implements CoordinatorStorage {
 
   @Override
   public TableScan getTableScan(String user, boolean isAccepted) {
-    return TableScans.createScan(getStorage(user, isAccepted));
+    return new IcebergScan(getStorage(user, isAccepted), catalogs, JobRequest.getDefaultInstance());
   }
 
   /** On HDFS without Kerberos, a task could claim the coordinator's name. */
@@ -161,6 +175,15 @@ public final class RoutingCoordinatorStorage implements CoordinatorStorage {
                           ? FailureCause.STORAGE_UNAVAILABLE
                           : FailureCause.INVALID_JOB)
                   .setMessage("Cannot obtain a delegation token: " + e.getMessage()));
+    }
+  }
+
+  private static Map<String, String> openSecrets(NodeConfig config, ByteString sealedOptions) {
+    try {
+      return new SecretSealer(ClusterKeys.load(config.get(ConfigKeys.KEY_DIRECTORY)))
+          .openSecrets(sealedOptions);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

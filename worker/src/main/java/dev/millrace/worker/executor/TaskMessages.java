@@ -18,12 +18,16 @@ import dev.millrace.runtime.task.TaskResult;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.StorageOverflowException;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.TableField;
 import dev.millrace.storage.TransferMeter;
+import dev.millrace.table.catalog.TableMessages;
 import dev.millrace.table.manifest.InputSplit;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
@@ -35,13 +39,15 @@ final class TaskMessages {
 
   static InputSplit toSplit(List<InputRange> ranges) {
     List<InputSplit.Range> converted = new ArrayList<>();
+    Map<Long, List<TableField>> schemas = new HashMap<>();
     for (InputRange range : ranges) {
       InputFile file =
           new InputFile(
               StoragePath.parse(range.getUri()),
               range.getFileId(),
               range.getFileLength(),
-              range.getModificationTimeNanos());
+              range.getModificationTimeNanos(),
+              range.hasTableFile() ? TableMessages.toFile(range.getTableFile(), schemas) : null);
       converted.add(new InputSplit.Range(file, range.getOffset(), range.getLength()));
     }
     return new InputSplit(converted);

@@ -11,6 +11,8 @@ import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.protocol.message.RemoveJob;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.VerifyMode;
+import dev.millrace.table.catalog.TableMessages;
+import dev.millrace.table.catalog.TableTarget;
 import dev.millrace.table.layout.BackfillSettings;
 import java.util.List;
 import java.util.Map;
@@ -22,20 +24,22 @@ public final class CoordinatorMessages {
   static DefineJob.Builder buildDefinition(JobLedger ledger) {
     JobRequest request = ledger.getRequest();
     JobPlan plan = ledger.getPlan();
-    Map<String, String> backfillSettings =
-        BackfillSettings.buildTaskSettings(
-            request.getProgram().getSettingsMap(),
-            plan.getOutputUri(),
-            plan.getOverwrite() == OverwriteMode.OVERWRITE_ALL,
-            plan.getStagingUri());
+    Map<String, String> outputSettings =
+        plan.hasTableOutput()
+            ? TableTarget.buildTaskSettings(plan)
+            : BackfillSettings.buildTaskSettings(
+                request.getProgram().getSettingsMap(),
+                plan.getOutputUri(),
+                plan.getOverwrite() == OverwriteMode.OVERWRITE_ALL,
+                plan.getStagingUri());
     return DefineJob.newBuilder()
         .setJob(ledger.getKey())
         .setJobId(request.getJobId())
         .setUser(request.getUser())
         .setProgram(
-            backfillSettings.isEmpty()
+            outputSettings.isEmpty()
                 ? request.getProgram()
-                : request.getProgram().toBuilder().putAllSettings(backfillSettings).build())
+                : request.getProgram().toBuilder().putAllSettings(outputSettings).build())
         .setMapCount(plan.getSplitsCount())
         .setReducerCount(plan.getReducerCount())
         .setAttemptDirectoryUri(plan.getAttemptDirectoryUri())
@@ -50,7 +54,9 @@ public final class CoordinatorMessages {
     Task task = members.getFirst().getTask();
     hints
         .setAttempt(first.getAttempt())
-        .addAllSplit(task.getSplit().getRangesList())
+        .addAllSplit(
+            TableMessages.addSchemas(
+                task.getSplit().getRangesList(), task.getJob().getLedger().getPlan()))
         .addAllReplicaHosts(first.getReplicaHostsList())
         .setNeedsOtherExecutor(
             task.needsConfirmation() && task.getJob().getVerifyMode() == VerifyMode.VERIFY_ALL);

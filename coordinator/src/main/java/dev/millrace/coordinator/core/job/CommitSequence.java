@@ -218,6 +218,14 @@ final class CommitSequence {
             listener.endJob(note.isEmpty() ? failure : failure + ". " + note);
           } else if (result instanceof StorageResult.StagingMissing) {
             listener.endJob(wasDecidedByPredecessor ? describeUnknownOutcome() : failure);
+          } else if (result instanceof StorageResult.Unverifiable(String message)) {
+            listener.endJob(
+                "%s to %s, which cannot be checked: %s. %s"
+                    .formatted(
+                        JobSummary.UNKNOWN_OUTCOME_PREFIX,
+                        ledger.getPlan().getOutputUri(),
+                        message,
+                        failure));
           } else {
             abortFailure = describeFailure(result);
             clock.scheduleTimer(ABORT_RETRY_DELAY_MILLIS, () -> retryCommit(failure));

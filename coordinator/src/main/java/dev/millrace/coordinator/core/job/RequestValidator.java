@@ -6,6 +6,7 @@ import dev.millrace.coordinator.core.event.RequestRejectedException;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.table.catalog.TableUri;
 import dev.millrace.table.pipeline.Confinement;
 import dev.millrace.table.pipeline.KeyCheckPartition;
 import java.util.List;
@@ -36,6 +37,10 @@ final class RequestValidator {
         "A job ID has 1 to 128 letters, digits and characters of \"._:+-\", and starts with a letter or digit");
     requireValid(request.getInputUrisCount() > 0, "The job names no input");
     requireValid(!request.getOutputUri().isEmpty(), "The job names no output directory");
+    requireValid(
+        TableUri.isTable(request.getOutputUri())
+            || !request.getProgram().containsSettings("output.mode"),
+        "--append, --overwrite=partitions and --overwrite-where need an iceberg: table as output");
     requireRange("The length of the job name", request.getName().length(), MAX_NAME_LENGTH);
     requireRange("The length of the request ID", request.getRequestId().length(), MAX_NAME_LENGTH);
     requireRange("The number of reducers", request.getReducerCount(), config.maxReducerCount());
@@ -132,6 +137,7 @@ final class RequestValidator {
         .clearIsRefusalFinal()
         .clearOverwrite()
         .clearUmask()
+        .clearSealedCatalogOptions()
         .clearAllowEmptyInput()
         .clearPriority()
         .clearDeadlineEpochMillis()

@@ -5,6 +5,7 @@ import dev.millrace.coordinator.core.event.RequestRejectedException;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.table.StorageResult.Difference;
+import dev.millrace.table.catalog.TableUri;
 import dev.millrace.table.pipeline.Confinement;
 
 /**
@@ -143,6 +144,9 @@ final class ResubmissionPolicy {
   }
 
   private RequestRejectedException createRejection(String cause) {
+    if (TableUri.isTable(request.getOutputUri())) { // An overwrite would drop other jobs' rows.
+      cause = cause.replaceFirst("; pass --overwrite.*", "; it never appends twice");
+    }
     return new RequestRejectedException(
         RejectionReason.CONFLICT, "Job ID " + request.getJobId() + " " + cause);
   }

@@ -1,18 +1,23 @@
 package dev.millrace.coordinator.core.state;
 
+import dev.millrace.table.catalog.TableUri;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The output paths of active jobs. No reserved path equals or contains another. */
+/**
+ * The output paths of active jobs. No reserved path equals or contains another. A table is not
+ * reserved, because its commits detect their own conflicts.
+ */
 public final class OutputReservations {
   private final NavigableMap<String, String> jobIdsByPrefix = new TreeMap<>();
 
   /** Returns whether two canonical URIs are equal or one is an ancestor of the other. */
   public static boolean isOverlapping(String firstUri, String secondUri) {
-    return toPrefix(firstUri).startsWith(toPrefix(secondUri))
-        || toPrefix(secondUri).startsWith(toPrefix(firstUri));
+    return !TableUri.isTable(firstUri)
+        && (toPrefix(firstUri).startsWith(toPrefix(secondUri))
+            || toPrefix(secondUri).startsWith(toPrefix(firstUri)));
   }
 
   /** Returns the ID of a job whose output path overlaps {@code outputUri}. */
@@ -29,7 +34,9 @@ public final class OutputReservations {
   }
 
   void reservePath(String outputUri, String jobId) {
-    jobIdsByPrefix.put(toPrefix(outputUri), jobId);
+    if (!TableUri.isTable(outputUri)) {
+      jobIdsByPrefix.put(toPrefix(outputUri), jobId);
+    }
   }
 
   void releasePath(String outputUri) {

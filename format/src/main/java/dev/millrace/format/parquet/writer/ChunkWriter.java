@@ -3,6 +3,7 @@ package dev.millrace.format.parquet.writer;
 import dev.millrace.format.parquet.writer.PageEncoder.StoredPage;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.parquet.format.ColumnChunk;
@@ -24,6 +25,7 @@ final class ChunkWriter {
   private static final int MAX_PAGE_BYTES = 256 << 10;
   private static final int MAX_PAGE_ENTRY_COUNT = 32 << 10;
   private static final int MAX_DICTIONARY_BYTES = 1 << 20;
+  private static final int MAX_BOUND_BYTES = 256;
 
   final SchemaElement element;
   private final Type type;
@@ -54,6 +56,9 @@ final class ChunkWriter {
   private long minInteger = Long.MAX_VALUE;
   private long maxInteger = Long.MIN_VALUE;
 
+  /** Only for a table's field, like the bounds of booleans. Empty before the first value. */
+  private final List<byte[]> binaryBounds = new ArrayList<>();
+
   ChunkWriter(
       SchemaElement element,
       List<String> path,
@@ -82,17 +87,20 @@ final class ChunkWriter {
 
   /** Adds a boolean, an integer, or the bits of a floating-point number. */
   void addNumber(long value) {
+    minInteger = Math.min(minInteger, value);
+    maxInteger = Math.max(maxInteger, value);
     if (type == Type.BOOLEAN) {
       indexes[valueCount++] = (int) value;
       return;
     }
-    minInteger = Math.min(minInteger, value);
-    maxInteger = Math.max(maxInteger, value);
     plainValues.writeInteger(value, getNumberBytes());
     indexes[valueCount++] = plainValues.length;
   }
 
   void addBinary(byte[] bytes, int start, int end) {
+    if (element.isSetField_id()) {
+      extendBounds(bytes, start, end);
+    }
     if (type == Type.BYTE_ARRAY) {
       plainValues.writeInteger(end - start, Integer.BYTES);
     }
@@ -149,6 +157,7 @@ final class ChunkWriter {
     storedBytes = 0;
     chunkEntryCount = 0;
     nullCount = 0;
+    binaryBounds.clear();
     minInteger = Long.MAX_VALUE;
     maxInteger = Long.MIN_VALUE;
   }
@@ -207,8 +216,31 @@ final class ChunkWriter {
     var statistics = new Statistics().setNull_count(nullCount);
     if ((type == Type.INT32 || type == Type.INT64) && minInteger <= maxInteger) {
       statistics.setMin_value(encodeNumber(minInteger)).setMax_value(encodeNumber(maxInteger));
+    } else if (type == Type.BOOLEAN && element.isSetField_id() && minInteger <= maxInteger) {
+      statistics.setMin_value(new byte[] {(byte) minInteger});
+      statistics.setMax_value(new byte[] {(byte) maxInteger});
+    } else if (!binaryBounds.isEmpty()
+        && binaryBounds.stream().allMatch(bound -> bound.length <= MAX_BOUND_BYTES)) {
+      statistics.setMin_value(binaryBounds.getFirst()).setMax_value(binaryBounds.getLast());
     }
     return statistics;
+  }
+
+  private void extendBounds(byte[] bytes, int start, int end) {
+    if (binaryBounds.isEmpty()) {
+      binaryBounds.addAll(Collections.nCopies(2, Arrays.copyOfRange(bytes, start, end)));
+    } else if (compareValue(bytes, start, end, binaryBounds.getFirst()) < 0) {
+      binaryBounds.set(0, Arrays.copyOfRange(bytes, start, end));
+    } else if (compareValue(bytes, start, end, binaryBounds.getLast()) > 0) {
+      binaryBounds.set(1, Arrays.copyOfRange(bytes, start, end));
+    }
+  }
+
+  /** Bytes of a fixed length are a decimal in two's complement. */
+  private int compareValue(byte[] bytes, int start, int end, byte[] bound) {
+    return type == Type.FIXED_LEN_BYTE_ARRAY && bytes[start] != bound[0]
+        ? Byte.compare(bytes[start], bound[0])
+        : Arrays.compareUnsigned(bytes, start, end, bound, 0, bound.length);
   }
 
   private byte[] encodeNumber(long value) {

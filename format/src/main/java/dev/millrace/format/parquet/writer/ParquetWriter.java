@@ -20,6 +20,7 @@ import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /** Writes one Parquet file, holding the pages of one row group. */
 public final class ParquetWriter implements RowWriter {
@@ -53,8 +54,20 @@ public final class ParquetWriter implements RowWriter {
    */
   public ParquetWriter(
       TableSchema schema, OutputCompression compression, RowSink file, PageStore store) {
+    this(schema, null, compression, file, store);
+  }
+
+  /**
+   * With a {@code binding}, starts a data file that has an Iceberg table's names, IDs and types.
+   */
+  public ParquetWriter(
+      TableSchema schema,
+      @Nullable TableBinding binding,
+      OutputCompression compression,
+      RowSink file,
+      PageStore store) {
     this.file = file;
-    shredder = new RowShredder(schema, new PageEncoder(compression, store));
+    shredder = new RowShredder(schema, binding, new PageEncoder(compression, store));
     writeBytes(MAGIC);
   }
 

@@ -7,20 +7,31 @@ import dev.millrace.format.encoding.EncodedColumn;
 import dev.millrace.format.encoding.EncodedRow;
 import dev.millrace.format.encoding.Encoding;
 import dev.millrace.format.encoding.TableSchema;
+import dev.millrace.storage.TableField;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.ListType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
+import org.jspecify.annotations.Nullable;
 
 /** Derives a Parquet schema from a table's, and divides rows among its leaves. */
 final class RowShredder {
-  /** A type, the nodes of its components, and the leaves at or below it. */
+  /**
+   * A type, the nodes of its components, and the leaves at or below it.
+   *
+   * @param rejectsNull whether it is an Optional that is stored in a required field
+   */
   private record Node(
-      DataType type, List<Node> children, List<ChunkWriter> leaves, int repetitionLevel) {}
+      DataType type,
+      List<Node> children,
+      List<ChunkWriter> leaves,
+      int repetitionLevel,
+      boolean rejectsNull) {}
 
   /** The path and the greatest levels of a node of the schema. */
   private record Parent(List<String> path, int repetitionLevel, int definitionLevel) {}
@@ -29,8 +40,10 @@ final class RowShredder {
   final List<ChunkWriter> leaves = new ArrayList<>();
   private final List<Node> columns = new ArrayList<>();
   private final PageEncoder encoder;
+  private final Set<Integer> requiredIds;
 
-  RowShredder(TableSchema schema, PageEncoder encoder) {
+  RowShredder(TableSchema schema, @Nullable TableBinding binding, PageEncoder encoder) {
+    requiredIds = binding == null ? Set.of() : binding.requiredIds();
     this.encoder = encoder;
     if (schema.columns().isEmpty()) {
       throw new IllegalArgumentException("a Parquet file needs at least one column");
@@ -38,7 +51,12 @@ final class RowShredder {
     elements.add(new SchemaElement("schema").setNum_children(schema.columns().size()));
     var root = new Parent(List.of(), 0, 0);
     for (int index = 0; index < schema.columns().size(); index++) {
-      columns.add(addField(schema.names().get(index), schema.columns().get(index).type(), root));
+      columns.add(
+          addField(
+              schema.names().get(index),
+              schema.columns().get(index).type(),
+              binding == null ? null : binding.columns().get(index),
+              root));
     }
   }
 
@@ -50,34 +68,65 @@ final class RowShredder {
     }
   }
 
-  private Node addField(String name, DataType type, Parent parent) {
+  private Node addField(String name, DataType type, @Nullable TableField field, Parent parent) {
     if (type.kind() != Kind.OPTIONAL) {
-      return addNode(name, FieldRepetitionType.REQUIRED, type, parent);
+      return addNode(name, FieldRepetitionType.REQUIRED, type, field, parent);
     }
-    Node value = addNode(name, FieldRepetitionType.OPTIONAL, type.getElementType(), parent);
-    return new Node(type, List.of(value), value.leaves(), parent.repetitionLevel());
+    boolean isRequired = field != null && requiredIds.contains(field.id());
+    Node value =
+        addNode(
+            name,
+            isRequired ? FieldRepetitionType.REQUIRED : FieldRepetitionType.OPTIONAL,
+            type.getElementType(),
+            field,
+            parent);
+    return new Node(type, List.of(value), value.leaves(), parent.repetitionLevel(), isRequired);
   }
 
-  private Node addNode(String name, FieldRepetitionType repetition, DataType type, Parent parent) {
-    Parent self = addElement(name, repetition, parent);
+  private Node addNode(
+      String name,
+      FieldRepetitionType repetition,
+      DataType type,
+      @Nullable TableField field,
+      Parent parent) {
+    Parent self = addElement(field == null ? name : field.name(), repetition, parent);
     SchemaElement element = elements.getLast();
+    if (field != null) {
+      type = TableBinding.convertType(type, field);
+      element.setField_id(field.id());
+    }
     int firstLeafIndex = leaves.size();
     List<Node> children = new ArrayList<>();
-    List<DataType> components =
-        type.components().stream().filter(component -> component.kind() != Kind.VOID).toList();
+    List<DataType> components = TableBinding.listMembers(type);
     if (type.kind() == Kind.LIST) {
       element.setNum_children(1).setConverted_type(ConvertedType.LIST);
       element.setLogicalType(LogicalType.LIST(new ListType()));
       self = addElement("list", FieldRepetitionType.REPEATED, self);
       elements.getLast().setNum_children(1);
-      children.add(addField("element", type.getElementType(), self));
+      children.add(
+          addField(
+              "element",
+              type.getElementType(),
+              field == null ? null : field.children().getFirst(),
+              self));
     } else if (type.kind() == Kind.RECORD && !components.isEmpty()) {
       element.setNum_children(components.size());
-      for (DataType component : components) {
-        children.add(addField(component.getSimpleName(), component, self));
+      List<String> names = components.stream().map(DataType::getSimpleName).toList();
+      List<TableField> members =
+          field == null ? null : TableBinding.matchFields(names, field.children());
+      for (int index = 0; index < names.size(); index++) {
+        children.add(
+            addField(
+                names.get(index),
+                components.get(index),
+                members == null ? null : members.get(index),
+                self));
       }
     } else {
       ScalarTypes.describeType(type, element);
+      if (field != null && field.type().equals("timestamp")) {
+        element.getLogicalType().getTIMESTAMP().setIsAdjustedToUTC(false);
+      }
       leaves.add(
           new ChunkWriter(
               element, self.path(), self.repetitionLevel(), self.definitionLevel(), encoder));
@@ -86,7 +135,8 @@ final class RowShredder {
         type,
         children,
         List.copyOf(leaves.subList(firstLeafIndex, leaves.size())),
-        self.repetitionLevel());
+        self.repetitionLevel(),
+        false);
   }
 
   private Parent addElement(String name, FieldRepetitionType repetition, Parent parent) {
@@ -113,6 +163,13 @@ final class RowShredder {
       for (Node child : node.children()) {
         shredValue(child, encoding, false, value, repetitionLevel, definitionLevel);
       }
+    } else if (node.rejectsNull()) {
+      if (!value.readElementMarker()) {
+        throw new IllegalArgumentException(
+            node.type().name() + " is null, but the table requires a value");
+      }
+      shredValue(
+          node.children().getFirst(), encoding, false, value, repetitionLevel, definitionLevel);
     } else if (value.readElementMarker()) {
       Node element = node.children().getFirst();
       shredValue(element, encoding, false, value, repetitionLevel, definitionLevel + 1);

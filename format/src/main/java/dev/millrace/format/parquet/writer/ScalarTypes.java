@@ -68,7 +68,11 @@ final class ScalarTypes {
 
   private static void describeDecimal(DecimalDigits digits, SchemaElement element) {
     if (digits.precision() > MAX_INT64_PRECISION) {
-      element.setType(Type.FIXED_LEN_BYTE_ARRAY).setType_length(DECIMAL_BYTES);
+      // Iceberg's specification demands the least length.
+      int leastBytes = BigInteger.TEN.pow(digits.precision()).bitLength() / Byte.SIZE + 1;
+      element
+          .setType(Type.FIXED_LEN_BYTE_ARRAY)
+          .setType_length(element.isSetField_id() ? leastBytes : DECIMAL_BYTES);
     } else {
       element.setType(digits.precision() > MAX_INT32_PRECISION ? Type.INT64 : Type.INT32);
     }
@@ -83,7 +87,14 @@ final class ScalarTypes {
   static void copyValue(
       DataType type, Encoding encoding, boolean isLast, Decoder value, ChunkWriter chunk) {
     switch (type.kind()) {
-      case BOOLEAN, INT, LONG -> chunk.addNumber(value.readLong());
+      case BOOLEAN, LONG -> chunk.addNumber(value.readLong());
+      case INT -> {
+        long number = value.readLong(); // A job's long may go to a table's int.
+        if ((int) number != number) {
+          throw createRangeError(type, number, "INT32");
+        }
+        chunk.addNumber(number);
+      }
       case FLOAT -> chunk.addNumber(Float.floatToIntBits((float) value.readDouble()));
       case DOUBLE -> chunk.addNumber(Double.doubleToLongBits(value.readDouble()));
       case TEXT, STRING, BYTES -> copyBinary(type, isLast, value, chunk);
@@ -152,10 +163,10 @@ final class ScalarTypes {
       return;
     }
     byte[] significant = unscaled.toByteArray();
-    var bytes = new byte[DECIMAL_BYTES];
+    var bytes = new byte[chunk.element.getType_length()];
     Arrays.fill(bytes, (byte) (significant[0] >> 7));
-    System.arraycopy(significant, 0, bytes, DECIMAL_BYTES - significant.length, significant.length);
-    chunk.addBinary(bytes, 0, DECIMAL_BYTES);
+    System.arraycopy(significant, 0, bytes, bytes.length - significant.length, significant.length);
+    chunk.addBinary(bytes, 0, bytes.length);
   }
 
   private static IllegalArgumentException createRangeError(

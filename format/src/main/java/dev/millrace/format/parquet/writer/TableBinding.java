@@ -1,0 +1,117 @@
+package dev.millrace.format.parquet.writer;
+
+import dev.millrace.format.encoding.DataType;
+import dev.millrace.format.encoding.DataType.Kind;
+import dev.millrace.format.encoding.DecimalDigits;
+import dev.millrace.format.encoding.TableSchema;
+import dev.millrace.storage.TableField;
+import dev.millrace.table.catalog.TableTarget;
+import dev.millrace.table.predicate.ColumnPath;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Matches a job's columns with the fields of an Iceberg table, by name. Its methods throw
+ * IllegalArgumentException, with a message for the user, if they do not fit.
+ *
+ * @param columns the field of each of the job's columns
+ */
+public record TableBinding(List<TableField> columns, Set<Integer> requiredIds) {
+  public static TableBinding bindColumns(TableSchema schema, TableTarget target) {
+    List<DataType> types = schema.columns().stream().map(column -> column.type()).toList();
+    return new TableBinding(
+        target.schema().isEmpty()
+            ? deriveFields(schema.names(), types, new AtomicInteger(1))
+            : matchFields(schema.names(), target.schema()),
+        target.requiredIds());
+  }
+
+  /** Returns the field of each name. Every field needs one. */
+  static List<TableField> matchFields(List<String> names, List<TableField> fields) {
+    List<String> fieldNames = fields.stream().map(TableField::name).toList();
+    List<TableField> matches =
+        names.stream()
+            .flatMap(name -> ColumnPath.findMatch(name, fieldNames).stream())
+            .distinct()
+            .map(name -> fields.get(fieldNames.indexOf(name)))
+            .toList();
+    if (matches.size() != names.size() || matches.size() != fields.size()) {
+      throw new IllegalArgumentException(
+          "the job writes the columns %s, but the table has %s".formatted(names, fieldNames));
+    }
+    return matches;
+  }
+
+  /** Returns the type as which values of {@code type}, in their encoding, are written. */
+  public static DataType convertType(DataType type, TableField field) {
+    String own = getTypeName(type);
+    if (own.startsWith("decimal(") && field.type().startsWith("decimal(")) {
+      String[] digits = field.type().split("[(), ]+", -1);
+      return type.withAnnotations(
+          List.of(new DecimalDigits(Integer.parseInt(digits[1]), Integer.parseInt(digits[2]))));
+    }
+    Kind kind =
+        switch (own + " to " + field.type()) {
+          case "int to long" -> Kind.LONG;
+          case "long to int" -> Kind.INT;
+          case "float to double" -> Kind.DOUBLE;
+          case "timestamptz to timestamp" -> Kind.INSTANT;
+          default -> {
+            if (!own.equals(field.type())) {
+              throw new IllegalArgumentException(
+                  "the job writes %s as %s, but the table has the type %s"
+                      .formatted(field.name(), own, field.type()));
+            }
+            yield type.kind();
+          }
+        };
+    return new DataType(kind, type.javaClass(), type.name(), type.components(), type.annotations());
+  }
+
+  static List<DataType> listMembers(DataType record) {
+    return record.components().stream().filter(member -> member.kind() != Kind.VOID).toList();
+  }
+
+  /** Numbers the fields of one level before their children, as Iceberg does for a new table. */
+  private static List<TableField> deriveFields(
+      List<String> names, List<DataType> types, AtomicInteger nextId) {
+    int firstId = nextId.getAndAdd(names.size());
+    List<TableField> fields = new ArrayList<>();
+    for (int index = 0; index < names.size(); index++) {
+      DataType type = types.get(index);
+      type = type.kind() == Kind.OPTIONAL ? type.getElementType() : type;
+      List<DataType> members = listMembers(type);
+      List<String> memberNames =
+          type.kind() == Kind.LIST
+              ? List.of("element")
+              : members.stream().map(DataType::getSimpleName).toList();
+      fields.add(
+          new TableField(
+              firstId + index,
+              names.get(index),
+              getTypeName(type),
+              null,
+              List.of(),
+              deriveFields(
+                  memberNames, type.kind() == Kind.LIST ? type.components() : members, nextId)));
+    }
+    return fields;
+  }
+
+  private static String getTypeName(DataType type) {
+    return switch (type.kind()) {
+      case TEXT, STRING, ENUM -> "string";
+      case BYTES -> "binary";
+      case INSTANT -> "timestamptz";
+      case RECORD -> "struct";
+      case DECIMAL -> {
+        DecimalDigits digits = DecimalDigits.fromType(type);
+        yield "decimal(" + digits.precision() + ", " + digits.scale() + ")";
+      }
+      default -> type.kind().name().toLowerCase(Locale.ROOT);
+    };
+  }
+}

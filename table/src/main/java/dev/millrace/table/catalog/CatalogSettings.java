@@ -1,0 +1,109 @@
+package dev.millrace.table.catalog;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/**
+ * Combines the {@code catalog.NAME.KEY} settings of a cluster with those of a job.
+ *
+ * <p>Iceberg and JDBC drivers have options that load classes, read the environment or open files,
+ * so a job may set only the listed ones. A job that sets anything gets none of the cluster's
+ * credentials, which it could otherwise direct to its own server.
+ *
+ * @param allowsJobDatabase whether a job may name an SQLite file, which is opened with the rights
+ *     of this process
+ * @param unsealer decrypts a job's options
+ */
+public record CatalogSettings(
+    Map<String, String> clusterSettings,
+    boolean allowsJobDatabase,
+    Function<ByteString, Map<String, String>> unsealer) {
+  public static final String PREFIX = "catalog.";
+  public static final String URI_KEY = "uri";
+  public static final String SQLITE_PREFIX = "jdbc:sqlite:";
+
+  /** The options that locate a catalog. Any other may hold a secret. */
+  public static final Set<String> PUBLIC_KEYS = Set.of(URI_KEY, "warehouse", "prefix");
+
+  /** For a process that has its user's rights and no configuration. */
+  public static final CatalogSettings LOCAL = new CatalogSettings(Map.of(), true, _ -> Map.of());
+
+  private static final String JOB_KEYS =
+      "uri|warehouse|prefix|token|credential|scope|audience|resource|oauth2-server-uri|header\\.[\\w-]+";
+
+  public static boolean isSecret(String key) {
+    return key.startsWith(PREFIX)
+        && !PUBLIC_KEYS.contains(key.substring(key.indexOf('.', PREFIX.length()) + 1));
+  }
+
+  /** Throws IllegalArgumentException, which never quotes {@code value}, unless a job may set it. */
+  public static void checkJobSetting(String key, String value) {
+    if (!key.matches("catalog\\.[\\w-]+\\.(" + JOB_KEYS + ")")) {
+      throw new IllegalArgumentException(
+          "A job cannot set %s; its catalog options are %s"
+              .formatted(key, JOB_KEYS.replace("|", ", ").replace("\\.[\\w-]+", ".NAME")));
+    }
+    if (value.startsWith("env:")) {
+      throw new IllegalArgumentException(key + " must not refer to the coordinator's environment");
+    }
+    if (key.matches("catalog\\.[^.]+\\.uri")
+        && !Pattern.matches("https?://[^@?#\\s]+|" + SQLITE_PREFIX + "/[^?]+", value)) {
+      throw new IllegalArgumentException(
+          key
+              + " must be an http: or https: URL or jdbc:sqlite:/PATH, without credentials or parameters");
+    }
+  }
+
+  /**
+   * Returns Iceberg's properties of a catalog.
+   *
+   * @throws IllegalArgumentException with a message for the user
+   */
+  public Map<String, String> resolveProperties(
+      String name, Map<String, String> jobSettings, ByteString sealedOptions) {
+    Map<String, String> own = selectCatalog(name, jobSettings);
+    if (!sealedOptions.isEmpty()) {
+      own.putAll(selectCatalog(name, unsealer.apply(sealedOptions)));
+    }
+    own.forEach((key, value) -> checkJobSetting(PREFIX + name + "." + key, value));
+    if (own.containsKey(URI_KEY)) {
+      if (own.get(URI_KEY).startsWith(SQLITE_PREFIX) && !allowsJobDatabase) {
+        throw new IllegalArgumentException(
+            "This cluster isolates users, so only its configuration may name a jdbc: catalog");
+      }
+      return own;
+    }
+    Map<String, String> properties = selectCatalog(name, clusterSettings);
+    if (!properties.containsKey(URI_KEY)) {
+      throw new IllegalArgumentException(
+          "The catalog %1$s is not defined; pass --catalog %1$s=URI".formatted(name));
+    }
+    if (!own.isEmpty()) {
+      properties.keySet().retainAll(PUBLIC_KEYS);
+      properties.putAll(own);
+    }
+    return properties;
+  }
+
+  /** Omits the settings, which hold secrets. */
+  @Override
+  public String toString() {
+    return "CatalogSettings";
+  }
+
+  private static Map<String, String> selectCatalog(String name, Map<String, String> settings) {
+    String prefix = PREFIX + name + ".";
+    Map<String, String> selected = new HashMap<>();
+    settings.forEach(
+        (key, value) -> {
+          if (key.startsWith(prefix)) {
+            selected.put(key.substring(prefix.length()), value);
+          }
+        });
+    return selected;
+  }
+}

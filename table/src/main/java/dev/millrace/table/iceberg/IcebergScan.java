@@ -1,0 +1,162 @@
+package dev.millrace.table.iceberg;
+
+import dev.millrace.protocol.log.JobEnded;
+import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.protocol.message.InputRange;
+import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.protocol.message.TableVersion;
+import dev.millrace.storage.FileSystem;
+import dev.millrace.storage.InputFile;
+import dev.millrace.storage.LocatedStatus;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.table.PinnedInput;
+import dev.millrace.table.TableScan;
+import dev.millrace.table.catalog.CatalogSettings;
+import dev.millrace.table.catalog.TableUri;
+import dev.millrace.table.directory.DirectoryScan;
+import dev.millrace.table.manifest.InputManifest;
+import dev.millrace.table.manifest.ListingScope;
+import dev.millrace.table.pipeline.PipelineGraph;
+import dev.millrace.table.pipeline.StageLayout;
+import dev.millrace.table.predicate.RowPredicate;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Scans tables, and any paths beside them. The evidence is that of a {@link DirectoryScan} of all
+ * their files, and each table's version. Iceberg's classes are loaded only for a table.
+ *
+ * @param versionsByUri the first version of each table that this scan has seen, so that a
+ *     pipeline's named inputs have the snapshots of their union
+ */
+public record IcebergScan(
+    FileSystem storage,
+    CatalogSettings catalogs,
+    JobRequest request,
+    Map<String, TableVersion> versionsByUri)
+    implements TableScan {
+  public IcebergScan(FileSystem storage, CatalogSettings catalogs, JobRequest request) {
+    this(storage, catalogs, request, new ConcurrentHashMap<>());
+  }
+
+  @Override
+  public IcebergScan bindRequest(JobRequest newRequest) {
+    return new IcebergScan(storage, catalogs, newRequest);
+  }
+
+  @Override
+  public InputManifest pinInputs(
+      List<String> uris, boolean allowEmpty, RowPredicate predicate, ListingScope scope)
+      throws StorageException {
+    List<String> paths = uris.stream().filter(uri -> !TableUri.isTable(uri)).toList();
+    List<InputManifest> manifests = new ArrayList<>();
+    if (!paths.isEmpty() || uris.isEmpty()) {
+      manifests.add(new DirectoryScan(storage).pinInputs(paths, allowEmpty, predicate, scope));
+    }
+    if (paths.size() == uris.size()) {
+      return manifests.getFirst();
+    }
+
+    for (String uri : uris.stream().filter(TableUri::isTable).distinct().toList()) {
+      var access =
+          new Catalogs(
+              storage,
+              catalogs,
+              request.getProgram().getSettingsMap(),
+              request.getSealedCatalogOptions());
+      SnapshotPlanner.Result table =
+          new SnapshotPlanner(access, TableUri.parse(uri))
+              .planFiles(versionsByUri.get(uri), predicate);
+      if (table.isEmpty() && !allowEmpty) {
+        throw new StorageException(
+            "Input " + uri + " has no files; pass --allow-empty-input to accept that");
+      }
+      versionsByUri.put(uri, table.version());
+      manifests.add(table.manifest());
+    }
+    return mergeManifests(manifests, isOneInput(uris));
+  }
+
+  @Override
+  public InputManifest pinStageResult(StageLayout.Result result) throws StorageException {
+    return getFileScan().pinStageResult(result);
+  }
+
+  @Override
+  public void recordEvidence(JobPlan.Builder plan, InputManifest manifest) throws StorageException {
+    getFileScan().recordEvidence(plan.putAllInputTables(versionsByUri), manifest);
+  }
+
+  @Override
+  public void verifyRanges(JobPlan plan, List<InputRange> ranges) throws StorageException {
+    getFileScan().verifyRanges(plan, ranges);
+  }
+
+  /** The digest of the data files alone would miss a new delete file or a renamed column. */
+  @Override
+  public boolean isUnchanged(JobEnded job, ListingScope scope) throws StorageException {
+    IcebergScan scan = bindRequest(job.getSubmission().getRequest());
+    return scan.getFileScan().isUnchanged(job, scope)
+        && scan.versionsByUri.equals(job.getSubmission().getPlan().getInputTablesMap());
+  }
+
+  @Override
+  public PinnedInput restoreInput(JobRequest pinnedRequest, JobPlan plan, ListingScope scope)
+      throws StorageException {
+    IcebergScan scan = bindRequest(pinnedRequest);
+    scan.versionsByUri.putAll(plan.getInputTablesMap());
+    return scan.getFileScan().restoreInput(pinnedRequest, plan, scope);
+  }
+
+  private DirectoryScan getFileScan() {
+    return new DirectoryScan(storage, this::pinInputs);
+  }
+
+  /** The union of a pipeline's inputs may have a file twice, as in two snapshots of one table. */
+  private boolean isOneInput(List<String> uris) {
+    Map<String, String> settings = request.getProgram().getSettingsMap();
+    return PipelineGraph.fromSettings(settings)
+        .map(
+            graph ->
+                graph.listInputNames().stream()
+                    .map(
+                        name ->
+                            PipelineGraph.selectInputUris(
+                                settings, name, request.getInputUrisList()))
+                    .anyMatch(uris::equals))
+        .orElse(true);
+  }
+
+  private static InputManifest mergeManifests(List<InputManifest> manifests, boolean isOneInput)
+      throws StorageException {
+    List<InputFile> files =
+        manifests.stream()
+            .flatMap(manifest -> manifest.files().stream())
+            .sorted(Comparator.comparing(InputFile::path))
+            .toList();
+    if (files.size() > InputManifest.MAX_FILE_COUNT) {
+      throw InputManifest.createFileCountFailure();
+    }
+    for (int index = 1; isOneInput && index < files.size(); index++) {
+      if (files.get(index).path().equals(files.get(index - 1).path())) {
+        throw new StorageException(
+            "The input has the table file %s twice, so its rows would count twice"
+                .formatted(files.get(index).path()));
+      }
+    }
+
+    Map<StoragePath, List<LocatedStatus.Block>> blocks = new HashMap<>();
+    manifests.forEach(manifest -> blocks.putAll(manifest.blocks()));
+    return new InputManifest(
+        files,
+        manifests.getFirst().skippedPaths(),
+        blocks,
+        manifests.stream().mapToLong(InputManifest::prunedFileCount).sum(),
+        manifests.stream().mapToLong(InputManifest::prunedBytes).sum());
+  }
+}

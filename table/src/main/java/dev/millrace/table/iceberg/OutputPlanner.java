@@ -1,0 +1,162 @@
+package dev.millrace.table.iceberg;
+
+import dev.millrace.protocol.message.TableOutput;
+import dev.millrace.protocol.message.TargetDefinition;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.table.catalog.TableMessages;
+import dev.millrace.table.catalog.TableUri;
+import dev.millrace.table.catalog.WriteMode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.catalog.Catalog;
+import org.apache.iceberg.catalog.SupportsNamespaces;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.AlreadyExistsException;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
+
+/** Pins a job's output table, and refuses one that its commit could not change as requested. */
+record OutputPlanner(Catalog catalog, TableUri uri, TableOutput request) {
+  /** Returns {@code request} with the table's state, or empty if that exists and must not. */
+  Optional<TableOutput> planOutput(boolean isRerun) throws IOException {
+    WriteMode mode = WriteMode.fromSettings(request.getSettingsMap());
+    BaseTable table = Catalogs.findTable(catalog, uri).orElse(null);
+    if (table == null) {
+      return Optional.of(addLocations(request.toBuilder(), stageTable()).build());
+    }
+    if (!isRerun) {
+      TableCommit.checkJobIdUnused(table.operations().current(), uri, request);
+      if (mode == WriteMode.CREATE) {
+        return Optional.empty();
+      }
+    }
+
+    List<PartitionField> requested = RoundFiles.createSpec(table.schema(), request).fields();
+    if (!requested.isEmpty()
+        && !describeFields(requested).equals(describeFields(table.spec().fields()))) {
+      throw new StorageException(
+          "Table %s is partitioned by %s; omit --partition-by"
+              .formatted(uri, table.spec().fields().stream().map(PartitionField::name).toList()));
+    }
+    if (mode == WriteMode.OVERWRITE_PARTITIONS) {
+      checkPartitions(table, uri);
+    } else if (mode == WriteMode.OVERWRITE_WHERE) {
+      checkWholeFiles(table);
+    }
+    return Optional.of(
+        addLocations(request.toBuilder(), table)
+            .setBase(Catalogs.getVersion(table.operations().current()))
+            .setSchemaJson(SchemaParser.toJson(table.schema()))
+            .setSpecJson(PartitionSpecParser.toJson(table.spec()))
+            .setTarget(describeTarget(table.spec()))
+            .build());
+  }
+
+  /** A file of another spec would keep its rows beside their replacements. */
+  static void checkPartitions(Table table, TableUri uri) throws StorageException {
+    if (!table.spec().isPartitioned()) {
+      throw new StorageException(
+          "--overwrite=partitions needs a partitioned table, but " + uri + " is not");
+    }
+    for (ManifestFile manifest :
+        table.currentSnapshot() == null
+            ? List.<ManifestFile>of()
+            : table.currentSnapshot().dataManifests(table.io())) {
+      if (manifest.partitionSpecId() != table.spec().specId()
+          && (manifest.hasAddedFiles() || manifest.hasExistingFiles())) {
+        throw new StorageException(
+            "Table %s has files of an earlier partition spec, which --overwrite=partitions would not replace; use --overwrite-where"
+                .formatted(uri));
+      }
+    }
+  }
+
+  private void checkWholeFiles(Table table) throws IOException {
+    Expression filter = RoundFiles.getOverwriteFilter(table.schema(), request.getSettingsMap());
+    try (var tasks = table.newScan().filter(filter).includeColumnStats().planFiles()) {
+      for (FileScanTask task : tasks) {
+        if (!new RowFilters(table.schema(), true)
+            .matchesAllRows(filter, task.spec(), task.file())) {
+          throw new StorageException(
+              "--overwrite-where may match only a part of %s%s; select whole partitions"
+                  .formatted(
+                      task.file().location(),
+                      RoundFiles.describePartition(task.spec(), task.file())));
+        }
+      }
+    }
+  }
+
+  /** Asks the catalog where it would put the table, and creates only a missing namespace. */
+  private Table stageTable() {
+    TableIdentifier identifier = Catalogs.toIdentifier(uri);
+    var namespaces = (SupportsNamespaces) catalog;
+    if (!namespaces.namespaceExists(identifier.namespace())) {
+      try {
+        namespaces.createNamespace(identifier.namespace());
+      } catch (AlreadyExistsException _) {
+        // Another job has created it.
+      }
+    }
+    var placeholder = new Schema(Types.NestedField.optional(1, "id", Types.LongType.get()));
+    return catalog.buildTable(identifier, placeholder).createTransaction().table();
+  }
+
+  private static TableOutput.Builder addLocations(TableOutput.Builder output, Table table) {
+    String dataLocation =
+        table
+            .properties()
+            .getOrDefault(TableProperties.WRITE_DATA_LOCATION, table.location() + "/data");
+    return output
+        .setLocation(table.location())
+        .setDataLocation(StoragePath.parse(dataLocation).toString());
+  }
+
+  private static List<String> describeFields(List<PartitionField> fields) {
+    return fields.stream()
+        .filter(field -> !field.transform().isVoid())
+        .map(field -> field.sourceId() + " " + field.transform())
+        .toList();
+  }
+
+  private TargetDefinition describeTarget(PartitionSpec spec) throws StorageException {
+    var target =
+        TargetDefinition.newBuilder()
+            .setSchema(
+                TableMessages.toParent(
+                    SnapshotPlanner.convertFields(spec.schema().asStruct(), null)));
+    TypeUtil.indexById(spec.schema().asStruct()).values().stream()
+        .filter(Types.NestedField::isRequired)
+        .forEach(field -> target.addRequiredIds(field.fieldId()));
+
+    for (PartitionField field : spec.fields()) {
+      String transform = field.transform().toString();
+      if (!field.transform().isVoid()
+          && (spec.schema().asStruct().field(field.sourceId()) == null
+              || !transform.matches("identity|year|month|day|hour|(bucket|truncate)\\[\\d+]"))) {
+        throw new StorageException(
+            "The partition field %s of table %s has a nested source or an unknown transform, which is not supported"
+                .formatted(field.name(), uri));
+      }
+      target
+          .addPartitionFieldsBuilder()
+          .setName(field.name())
+          .setSourceId(field.sourceId())
+          .setTransform(transform);
+    }
+    return target.build();
+  }
+}

@@ -1,0 +1,238 @@
+package dev.millrace.table.iceberg;
+
+import dev.millrace.protocol.message.TableVersion;
+import dev.millrace.storage.ConcurrentCalls;
+import dev.millrace.storage.DeleteFile;
+import dev.millrace.storage.InputFile;
+import dev.millrace.storage.LocatedStatus;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.TableField;
+import dev.millrace.storage.TableFile;
+import dev.millrace.table.catalog.TableUri;
+import dev.millrace.table.manifest.InputManifest;
+import dev.millrace.table.predicate.RowPredicate;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.FileContent;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SingleValueParser;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.StaticTableOperations;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.mapping.MappedField;
+import org.apache.iceberg.mapping.NameMapping;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the data files of one snapshot of a table, with the delete files of each. */
+final class SnapshotPlanner {
+  /** {@code isEmpty} is about the whole table, before pruning. */
+  record Result(TableVersion version, InputManifest manifest, boolean isEmpty) {}
+
+  private final Catalogs catalogs;
+  private final TableUri uri;
+  private final Map<String, Long> lengthsByLocation = new HashMap<>();
+  private final Map<String, InputFile> filesByLocation = new ConcurrentHashMap<>();
+  private final Map<StoragePath, List<LocatedStatus.Block>> blocks = new ConcurrentHashMap<>();
+
+  SnapshotPlanner(Catalogs catalogs, TableUri uri) {
+    this.catalogs = catalogs;
+    this.uri = uri;
+  }
+
+  /** Plans {@code pinned}, or else the snapshot that the URI selects with the current schema. */
+  Result planFiles(@Nullable TableVersion pinned, RowPredicate predicate) throws StorageException {
+    return catalogs.callCatalog(
+        uri,
+        catalog -> {
+          BaseTable table =
+              Catalogs.findTable(catalog, uri)
+                  .orElseThrow(() -> new StorageException("Table " + uri + " does not exist"));
+          TableMetadata metadata = selectVersion(table.operations().current(), pinned);
+          return planFiles(
+              new BaseTable(new StaticTableOperations(metadata, table.io()), table.name()),
+              predicate);
+        });
+  }
+
+  /** Makes the snapshot current, because {@code useSnapshot} would also select its old schema. */
+  private TableMetadata selectVersion(TableMetadata table, @Nullable TableVersion pinned)
+      throws StorageException {
+    TableMetadata.Builder selected = TableMetadata.buildFrom(table);
+    Long snapshotId = uri.snapshotId();
+    if (pinned != null) {
+      if (!pinned.getTableUuid().equals(Catalogs.getVersion(table).getTableUuid())) {
+        throw new StorageException("Table " + uri + " was replaced after the submission");
+      }
+      selected.setCurrentSchema(pinned.getSchemaId());
+      if (!pinned.hasSnapshotId()) {
+        return selected.removeRef(SnapshotRef.MAIN_BRANCH).build();
+      }
+      snapshotId = pinned.getSnapshotId();
+    }
+    if (snapshotId != null) {
+      if (table.snapshot(snapshotId) == null) {
+        throw new StorageException(
+            "Table " + uri + " has no snapshot " + snapshotId + "; it may have expired");
+      }
+      selected.setBranchSnapshot(snapshotId, SnapshotRef.MAIN_BRANCH);
+    }
+    return selected.build();
+  }
+
+  private Result planFiles(BaseTable table, RowPredicate predicate) throws IOException {
+    Schema schema = table.schema();
+    List<FileScanTask> tasks = new ArrayList<>();
+    try (var planned =
+        table
+            .newScan()
+            .filter(new RowFilters(schema, false).convertPredicate(predicate))
+            .planFiles()) {
+      for (FileScanTask task : planned) {
+        if (tasks.size() == InputManifest.MAX_FILE_COUNT) {
+          throw InputManifest.createFileCountFailure();
+        }
+        tasks.add(task);
+        addFile(task.file());
+        for (org.apache.iceberg.DeleteFile delete : task.deletes()) {
+          addFile(delete);
+        }
+      }
+    }
+    ConcurrentCalls.runForEach(
+        StoragePath.parse(table.location()),
+        List.copyOf(lengthsByLocation.keySet()),
+        this::pinFile);
+    String mapping = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
+    List<TableField> fields =
+        convertFields(
+            schema.asStruct(), mapping == null ? null : NameMappingParser.fromJson(mapping));
+    List<InputFile> files = tasks.stream().map(task -> convertTask(task, schema, fields)).toList();
+    Map<String, String> summary =
+        table.currentSnapshot() == null
+            ? Map.of()
+            : Objects.requireNonNullElse(table.currentSnapshot().summary(), Map.of());
+    long prunedCount =
+        Long.parseLong(summary.getOrDefault(SnapshotSummary.TOTAL_DATA_FILES_PROP, "0"))
+            - files.size();
+    // The total includes delete files, which are small.
+    long prunedBytes =
+        Long.parseLong(summary.getOrDefault(SnapshotSummary.TOTAL_FILE_SIZE_PROP, "0"))
+            - lengthsByLocation.values().stream().mapToLong(Long::longValue).sum();
+    return new Result(
+        Catalogs.getVersion(table.operations().current()),
+        new InputManifest(
+            files,
+            List.of(),
+            blocks,
+            Math.max(0, prunedCount),
+            prunedCount > 0 ? Math.max(0, prunedBytes) : 0),
+        files.isEmpty() && prunedCount <= 0);
+  }
+
+  private void addFile(ContentFile<?> file) throws StorageException {
+    boolean isVector =
+        file.format() == FileFormat.PUFFIN && file.content() == FileContent.POSITION_DELETES;
+    if ((file.format() != FileFormat.PARQUET && !isVector) || file.keyMetadata() != null) {
+      throw new StorageException(
+          "Table %s has the %s file %s, but only unencrypted Parquet is supported"
+              .formatted(uri, file.format(), file.location()));
+    }
+    lengthsByLocation.put(file.location(), file.fileSizeInBytes());
+  }
+
+  /** An object on S3 has no blocks, and a request for each would take minutes. */
+  private void pinFile(String location) throws StorageException {
+    StoragePath path = StoragePath.parse(location);
+    long length = Objects.requireNonNull(lengthsByLocation.get(location));
+    InputFile file = new InputFile(path, "", length, 0);
+    if (path.isLocal() || path.isHdfs()) {
+      List<LocatedStatus> found = catalogs.storage().listLocated(path);
+      if (found.size() != 1 || found.getFirst().status().length() != length) {
+        throw new StorageException(
+            "%s is not the file of %d bytes that table %s lists".formatted(path, length, uri));
+      }
+      file = InputFile.fromStatus(found.getFirst().status());
+      blocks.put(file.path(), found.getFirst().blocks());
+    }
+    filesByLocation.put(location, file);
+  }
+
+  private InputFile convertTask(FileScanTask task, Schema schema, List<TableField> fields) {
+    Map<Integer, Optional<String>> values = new TreeMap<>();
+    for (int index = 0; index < task.spec().fields().size(); index++) {
+      PartitionField field = task.spec().fields().get(index);
+      Type type = schema.findType(field.sourceId());
+      if (field.transform().isIdentity() && type != null) {
+        Object value = task.file().partition().get(index, type.typeId().javaClass());
+        values.put(field.sourceId(), Optional.ofNullable(formatValue(type, value)));
+      }
+    }
+    List<DeleteFile> deletes = new ArrayList<>();
+    for (org.apache.iceberg.DeleteFile delete : task.deletes()) {
+      InputFile file = Objects.requireNonNull(filesByLocation.get(delete.location()));
+      if (delete.content() == FileContent.EQUALITY_DELETES) {
+        deletes.add(new DeleteFile.Equality(file, delete.equalityFieldIds()));
+      } else if (delete.format() == FileFormat.PUFFIN) {
+        deletes.add(
+            new DeleteFile.Vector(file, delete.contentOffset(), delete.contentSizeInBytes()));
+      } else {
+        deletes.add(new DeleteFile.Positions(file, task.file().location()));
+      }
+    }
+    InputFile file = Objects.requireNonNull(filesByLocation.get(task.file().location()));
+    return new InputFile(
+        file.path(),
+        file.fileId(),
+        file.length(),
+        file.modificationTimeNanos(),
+        new TableFile(fields, values, deletes));
+  }
+
+  static List<TableField> convertFields(Type parent, @Nullable NameMapping mapping) {
+    List<TableField> fields = new ArrayList<>();
+    for (Types.NestedField field :
+        parent.isNestedType() ? parent.asNestedType().fields() : List.<Types.NestedField>of()) {
+      MappedField mapped = mapping == null ? null : mapping.find(field.fieldId());
+      fields.add(
+          new TableField(
+              field.fieldId(),
+              field.name(),
+              field.type().toString().replaceFirst("(?s)<.*", ""),
+              formatValue(field.type(), field.initialDefault()),
+              mapped == null ? List.of() : mapped.names().stream().sorted().toList(),
+              convertFields(field.type(), mapping)));
+    }
+    return fields;
+  }
+
+  private static @Nullable String formatValue(Type type, @Nullable Object value) {
+    try {
+      String json = value == null ? null : SingleValueParser.toJson(type, value);
+      return json != null && json.startsWith("\"")
+          ? JsonUtil.mapper().readValue(json, String.class)
+          : json;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

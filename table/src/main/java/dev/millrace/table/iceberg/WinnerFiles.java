@@ -1,0 +1,60 @@
+package dev.millrace.table.iceberg;
+
+import dev.millrace.protocol.message.StagedFile;
+import dev.millrace.storage.FileSystem;
+import dev.millrace.storage.PathNotFoundException;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.table.commit.ContentVerifier;
+import dev.millrace.table.commit.FileChecksum;
+import dev.millrace.table.commit.OutputListing;
+import dev.millrace.table.pipeline.StageLayout;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.apache.iceberg.DataFile;
+
+/** Checks that the files of winning attempts are still as those attempts wrote them. */
+final class WinnerFiles {
+  private WinnerFiles() {}
+
+  /** Returns the names of the files that are missing or damaged. */
+  static Set<String> listLostNames(
+      FileSystem storage, StoragePath directory, List<StagedFile> files) throws StorageException {
+    OutputListing listing = OutputListing.listOutput(storage, directory);
+    Set<String> lostNames = new TreeSet<>();
+    Map<String, FileChecksum> checksumsByName = new TreeMap<>();
+    for (StagedFile file : files) {
+      // A name comes from a process that ran user code.
+      if (!file.getName().matches("\\w[\\w.-]*")) {
+        throw new StorageException("A task wrote a file with the invalid name " + file.getName());
+      }
+      if (!listing.hasIntactFile(file.getName(), file.getLength())) {
+        lostNames.add(file.getName());
+      } else if (directory.isLocal()
+          && !file.getPath().startsWith(StageLayout.RECORD_DIRECTORY + "/")) {
+        checksumsByName.put(file.getName(), new FileChecksum(file.getLength(), file.getCrc32C()));
+      }
+    }
+    lostNames.addAll(new ContentVerifier(storage, directory).listCorruptFiles(checksumsByName));
+    return lostNames;
+  }
+
+  /** Fails unless all of {@code files}, which share a directory, exist. */
+  static void requireFiles(FileSystem storage, List<DataFile> files) throws StorageException {
+    if (files.isEmpty()) {
+      return;
+    }
+    OutputListing listing =
+        OutputListing.listOutput(
+            storage, StoragePath.parse(files.getFirst().location()).getParent());
+    for (DataFile file : files) {
+      StoragePath path = StoragePath.parse(file.location());
+      if (!listing.hasClosedFile(path.getName(), file.fileSizeInBytes())) {
+        throw new PathNotFoundException(path);
+      }
+    }
+  }
+}
