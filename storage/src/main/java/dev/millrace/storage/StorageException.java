@@ -19,7 +19,7 @@ public class StorageException extends IOException {
   }
 
   /** Creates the error for a denied permission, which says nothing about the state of the file. */
-  public static StorageException createPermissionError(String message, Throwable cause) {
+  public static StorageException createPermissionError(String message, @Nullable Throwable cause) {
     var error = new StorageException(message, cause);
     error.isPermissionDenied = true;
     return error;

@@ -163,7 +163,7 @@ class KerberosTest {
     private TokenClient() {}
 
     public static void main(String[] arguments) throws Exception {
-      try (var users = new UserStorages(1_000, /* requiresKerberos= */ true)) {
+      try (var users = new UserStorages(1_000, /* requiresKerberos= */ true, null)) {
         TaskCredentials issued =
             users.issueCredentials("ana", List.of(StoragePath.parse(arguments[0])));
         var credentials = new Credentials();
@@ -185,7 +185,7 @@ class KerberosTest {
       try (FileSystem ownStorage = new RoutingStorage()) {
         ownStorage.getStatus(root); // As in a coordinator, this creates Hadoop's shared RPC client.
         for (boolean requiresKerberos : new boolean[] {false, true}) {
-          try (var users = new UserStorages(1_000, requiresKerberos)) {
+          try (var users = new UserStorages(1_000, requiresKerberos, null)) {
             users.requireAuthentication("ana", root);
             System.out.println("requiresKerberos=" + requiresKerberos + ": accepted");
           } catch (StorageException e) {

@@ -26,7 +26,7 @@ import org.apache.commons.io.FileUtils;
  * cluster.json    nodes, ports and settings
  * cluster.lock    held while a command starts or stops nodes
  * keys/           the cluster secret and the administrator's token
- * state/          the coordinators' log, unless it is on HDFS
+ * state/          the coordinators' log, unless it is on HDFS or S3
  * nodes/ID/       pid, node.log and data/
  * </pre>
  */
@@ -77,6 +77,7 @@ record ClusterDirectory(Path path) {
           switch (role) {
             case NAMENODE -> spec.nameNodePort() == 0 ? 0 : 1;
             case DATANODE -> spec.dataNodePorts().size();
+            case S3 -> spec.s3Ports().isEmpty() ? 0 : 1;
             case COORDINATOR -> spec.coordinators().size();
             case WORKER -> spec.workerCount();
           };
@@ -85,6 +86,14 @@ record ClusterDirectory(Path path) {
       }
     }
     return nodes;
+  }
+
+  List<LocalNode> listStorageNodes(LocalClusterSpec spec) {
+    return listNodes(spec, NodeRole.NAMENODE, NodeRole.DATANODE, NodeRole.S3);
+  }
+
+  Optional<LocalS3> findS3(LocalClusterSpec spec) {
+    return spec.s3Ports().isEmpty() ? Optional.empty() : Optional.of(new LocalS3(this, spec.s3Ports()));
   }
 
   /**

@@ -37,7 +37,8 @@ final class ClusterStartCommand implements Callable<Integer> {
 
   enum StorageKind {
     FILE,
-    HDFS
+    HDFS,
+    S3
   }
 
   @Option(names = "--workers", paramLabel = "N", description = "Worker processes. Default: 2.")
@@ -63,8 +64,8 @@ final class ClusterStartCommand implements Callable<Integer> {
 
   @Option(
       names = "--storage",
-      paramLabel = "file|hdfs",
-      description = "hdfs also starts a NameNode and DataNodes. Default: file.")
+      paramLabel = "file|hdfs|s3",
+      description = "hdfs also starts a NameNode and DataNodes, and s3 a SeaweedFS server. Default: file.")
   private @Nullable StorageKind storageKind;
 
   @Option(
@@ -121,6 +122,9 @@ final class ClusterStartCommand implements Callable<Integer> {
   }
 
   private void validateOptions() {
+    if (storageKind == StorageKind.S3) {
+ var _ = LocalS3.findProgram();
+ }
     OptionChecks.requireRange("--workers", workerCount, 0, 10_000);
     OptionChecks.requireRange("--coordinators", coordinatorCount, 1, 9);
     OptionChecks.requireRange("--datanodes", dataNodeCount, 1, 100);
@@ -166,7 +170,9 @@ final class ClusterStartCommand implements Callable<Integer> {
         requireNonNullElse(
             dataNodeCount,
             isNew && hasHdfs ? DEFAULT_DATA_NODE_COUNT : previous.dataNodePorts().size());
-    if (!isNew && hasHdfs != hadHdfs) {
+    boolean hadS3 = !previous.s3Ports().isEmpty();
+    boolean hasS3 = storageKind == null ? hadS3 : storageKind == StorageKind.S3;
+    if (!isNew && (hasHdfs != hadHdfs || hasS3 != hadS3)) {
       throw new CommandException(
           ExitCode.USAGE, "--storage of an existing cluster cannot change; use another --dir");
     }
@@ -189,7 +195,8 @@ final class ClusterStartCommand implements Callable<Integer> {
     }
     int workers =
         requireNonNullElse(workerCount, isNew ? DEFAULT_WORKER_COUNT : previous.workerCount());
-    return previous.resizeCluster(coordinators, workers, dataNodes, settings);
+    LocalClusterSpec spec = previous.resizeCluster(coordinators, workers, dataNodes, settings);
+    return hasS3 && isNew ? spec.addS3Server() : spec;
   }
 
   private String formatResult(ClusterStatus status, int startedNodeCount) {

@@ -19,12 +19,16 @@ public record ClusterStatus(
     @Nullable String hdfsUri,
     List<Coordinator> coordinators,
     List<Daemon> workers,
-    List<Daemon> hdfs) {
+    List<Daemon> hdfs,
+    @Nullable S3 s3) {
   /** A coordinator. */
   public record Coordinator(
       String id, @Nullable Long pid, boolean alive, String url, boolean leader) {}
 
-  /** A worker or an HDFS daemon. */
+  /** The S3 server. {@code environmentFile} is a shell script that has its access key. */
+  public record S3(Daemon server, String endpoint, String bucketUri, String environmentFile) {}
+
+  /** A worker or a storage server. */
   public record Daemon(String id, @Nullable Long pid, boolean alive, String dataDirectory) {}
 
   static ClusterStatus inspectCluster(ClusterDirectory directory) throws IOException {
@@ -50,7 +54,8 @@ public record ClusterStatus(
         spec.findHdfsUri().orElse(null),
         coordinators,
         inspectNodes(directory.listNodes(spec, NodeRole.WORKER)),
-        inspectNodes(directory.listNodes(spec, NodeRole.NAMENODE, NodeRole.DATANODE)));
+        inspectNodes(directory.listNodes(spec, NodeRole.NAMENODE, NodeRole.DATANODE)),
+        directory.findS3(spec).map(server -> new S3(inspectNodes(directory.listNodes(spec, NodeRole.S3)).getFirst(), server.getEndpoint(), LocalS3.BUCKET_URI, server.getEnvironmentFile().toString())).orElse(null));
   }
 
   String formatText() {
@@ -60,9 +65,13 @@ public record ClusterStatus(
           node.alive() ? (node.leader() ? "leader" : "standby") : describeEnd(node.pid());
       table.addRow(node.id(), Objects.toString(node.pid(), "-"), state, node.url());
     }
-    for (Daemon node : Stream.concat(hdfs.stream(), workers.stream()).toList()) {
+    Stream<Daemon> storage = s3 == null ? hdfs.stream() : Stream.of(s3.server());
+    for (Daemon node : Stream.concat(storage, workers.stream()).toList()) {
       String state = node.alive() ? "running" : describeEnd(node.pid());
       table.addRow(node.id(), Objects.toString(node.pid(), "-"), state, node.dataDirectory());
+    }
+    if (s3 != null) {
+      return table + "S3: %s at %s. To reach it from this shell, run: source %s\n".formatted(s3.bucketUri(), s3.endpoint(), s3.environmentFile());
     }
     return table + (hdfsUri == null ? "" : "HDFS: " + hdfsUri + "\n");
   }

@@ -47,7 +47,7 @@ final class LocalCluster {
     this.spec = spec;
   }
 
-  /** Starts every node that is not running. It waits for HDFS, but not for the other nodes. */
+  /** Starts every node that is not running. It waits for storage, but not for the other nodes. */
   void startDeadNodes() throws IOException {
     startDeadCoordinators();
     startedProcesses.putAll(
@@ -60,9 +60,9 @@ final class LocalCluster {
     if (Files.exists(directory.getUnusedMarkerFile())) {
       return;
     }
-    List<LocalNode> hdfsNodes = directory.listNodes(spec, NodeRole.NAMENODE, NodeRole.DATANODE);
+    List<LocalNode> storageNodes = directory.listStorageNodes(spec);
     if (findProcesses(directory.listNodes(spec, NodeRole.COORDINATOR)).isEmpty()
-        || findProcesses(hdfsNodes).size() < hdfsNodes.size()) {
+        || findProcesses(storageNodes).size() < storageNodes.size()) {
       try {
         startDeadCoordinators();
         waitForLeader();
@@ -83,7 +83,7 @@ final class LocalCluster {
     return hasSeenLeader;
   }
 
-  /** Also starts HDFS, which holds their log. */
+  /** Also starts HDFS or S3, which holds their log. */
   private void startDeadCoordinators() throws IOException {
     ClusterKeys.generateSecretIfAbsent(directory.getKeyDirectory());
     AccessTokens.generateAdminTokenIfAbsent(directory.getKeyDirectory());
@@ -97,7 +97,8 @@ final class LocalCluster {
       throw new CommandException(ExitCode.FAILED, String.valueOf(e.getMessage()), e);
     }
     List<LocalNode> hdfsNodes = directory.listNodes(spec, NodeRole.NAMENODE, NodeRole.DATANODE);
-    startedProcesses.putAll(launcher.startDeadNodes(hdfsNodes));
+    startedProcesses.putAll(launcher.startDeadNodes(directory.listStorageNodes(spec)));
+    directory.findS3(spec).ifPresent(server -> waitForStart("S3 to start", server::isWritable));
     waitForStart(
         "HDFS to start",
         () -> hdfsNodes.stream().map(NodeLauncher::getHdfsReadyFile).allMatch(Files::exists));
@@ -178,7 +179,7 @@ final class LocalCluster {
   private void abortDeletionIfLogExists(RuntimeException cause) throws IOException {
     if (Files.exists(directory.getStateDirectory())
         || spec.settings().containsKey(ConfigKeys.STATE_URI.name())
-        || !directory.listNodes(spec, NodeRole.NAMENODE).isEmpty()) {
+        || !directory.listStorageNodes(spec).isEmpty()) {
       stopAllNodes();
       throw new CommandException(
           ExitCode.FAILED,
@@ -235,7 +236,7 @@ final class LocalCluster {
 
   void stopAllNodes() throws IOException {
     stopNodes(directory.listNodes(spec, NodeRole.COORDINATOR, NodeRole.WORKER));
-    stopNodes(directory.listNodes(spec, NodeRole.NAMENODE, NodeRole.DATANODE));
+    stopNodes(directory.listStorageNodes(spec));
   }
 
   static void stopNodes(List<LocalNode> nodes) throws IOException {

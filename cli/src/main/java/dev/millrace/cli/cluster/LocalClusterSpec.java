@@ -16,6 +16,7 @@ import java.util.TreeMap;
  * The nodes, ports and settings of a local cluster, as stored in its {@code cluster.json}.
  *
  * @param nameNodePort 0 for a cluster without HDFS
+ * @param s3Ports for {@link LocalS3#PORT_OPTIONS}, or empty for a cluster without S3
  * @param settings configuration keys for every coordinator and worker
  */
 record LocalClusterSpec(
@@ -24,17 +25,19 @@ record LocalClusterSpec(
     int workerCount,
     int nameNodePort,
     List<Integer> dataNodePorts,
+    List<Integer> s3Ports,
     Map<String, String> settings) {
   static final int FORMAT_VERSION = 1;
   static final String HOST = "127.0.0.1";
   static final LocalClusterSpec EMPTY =
-      new LocalClusterSpec(FORMAT_VERSION, List.of(), 0, 0, List.of(), Map.of());
+      new LocalClusterSpec(FORMAT_VERSION, List.of(), 0, 0, List.of(), List.of(), Map.of());
 
   LocalClusterSpec {
     // A damaged file then fails while it is parsed.
     Objects.requireNonNull(coordinators);
     Objects.requireNonNull(dataNodePorts);
     Objects.requireNonNull(settings);
+    s3Ports = Objects.requireNonNullElse(s3Ports, List.of()); // Release 0.4.0 wrote none.
   }
 
   record CoordinatorPorts(int httpPort, int controlPort) {}
@@ -63,7 +66,17 @@ record LocalClusterSpec(
         newWorkerCount,
         nameNodePort == 0 && dataNodeCount > 0 ? LoopbackPorts.allocatePort() : nameNodePort,
         newDataNodePorts,
+        s3Ports,
         mergedSettings);
+  }
+
+  LocalClusterSpec addS3Server() throws IOException {
+    List<Integer> ports = new ArrayList<>();
+    while (ports.size() < LocalS3.PORT_OPTIONS.size()) {
+      ports.add(LoopbackPorts.allocatePort());
+    }
+    return new LocalClusterSpec(
+        formatVersion, coordinators, workerCount, nameNodePort, dataNodePorts, ports, settings);
   }
 
   List<URI> listCoordinatorUrls() {
@@ -81,6 +94,7 @@ record LocalClusterSpec(
   private Set<Integer> listPorts() {
     Set<Integer> ports = new HashSet<>(dataNodePorts);
     ports.add(nameNodePort);
+    ports.addAll(s3Ports);
     for (CoordinatorPorts coordinator : coordinators) {
       ports.add(coordinator.httpPort());
       ports.add(coordinator.controlPort());

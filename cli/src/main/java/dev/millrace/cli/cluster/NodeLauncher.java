@@ -60,6 +60,7 @@ final class NodeLauncher {
           switch (node.role()) {
             case COORDINATOR -> createMillraceBuilder(node, getCoordinatorSettings(node));
             case WORKER -> createMillraceBuilder(node, getWorkerSettings(node));
+            case S3 -> directory.findS3(spec).orElseThrow().prepareServer(node);
             case NAMENODE, DATANODE -> {
               Files.deleteIfExists(getHdfsReadyFile(node));
               yield createHdfsBuilder(node);
@@ -73,6 +74,7 @@ final class NodeLauncher {
   String getStateUri() {
     String defaultUri =
         spec.findHdfsUri()
+            .or(() -> directory.findS3(spec).map(_ -> LocalS3.BUCKET_URI))
             .map(uri -> uri + "/_millrace")
             .orElse(StoragePath.of(directory.getStateDirectory()).toString());
     return spec.settings().getOrDefault(ConfigKeys.STATE_URI.name(), defaultUri);
@@ -99,7 +101,7 @@ final class NodeLauncher {
   }
 
   private ProcessBuilder createMillraceBuilder(
-      LocalNode node, Map<ConfigKey<?>, Object> nodeSettings) {
+      LocalNode node, Map<ConfigKey<?>, Object> nodeSettings) throws IOException {
     Map<String, String> settings = new TreeMap<>(spec.settings());
     if (node.role() == NodeRole.WORKER && spec.workerCount() > 1) {
       long taskMemoryBytes = NodeConfig.of(settings).get(ConfigKeys.WORKER_TASK_MEMORY);
@@ -114,6 +116,9 @@ final class NodeLauncher {
     settings.forEach((key, value) -> arguments.addAll(List.of("--set", key + "=" + value)));
     ProcessBuilder builder = Distribution.createLauncherBuilder(arguments);
     builder.environment().put(LogRotation.LOG_FILE_VARIABLE, node.getLogFile().toString());
+    for (LocalS3 server : directory.findS3(spec).stream().toList()) {
+ server.configureClient(builder.environment());
+ }
     return builder;
   }
 

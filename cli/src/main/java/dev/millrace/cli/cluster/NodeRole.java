@@ -6,6 +6,7 @@ import java.util.Locale;
 enum NodeRole {
   NAMENODE,
   DATANODE,
+  S3,
   COORDINATOR,
   WORKER;
 
@@ -14,6 +15,6 @@ enum NodeRole {
   }
 
   String formatId(int index) {
-    return this == NAMENODE ? getCommandName() : getCommandName() + "-" + index;
+    return this == NAMENODE || this == S3 ? getCommandName() : getCommandName() + "-" + index;
   }
 }

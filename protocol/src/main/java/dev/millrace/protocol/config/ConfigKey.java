@@ -54,7 +54,7 @@ public record ConfigKey<T>(String name, @Nullable String defaultText, Function<S
         name,
         null,
         text -> {
-          if (text.matches("(?i)(hdfs|viewfs|file)(;?//|:[^/]).*")) {
+          if (text.matches("(?i)(hdfs|viewfs|file|s3a?)(;?//|:[^/]).*")) {
             throw new IllegalArgumentException(
                 "expected SCHEME://... or a path, but got '" + text + "'");
           }

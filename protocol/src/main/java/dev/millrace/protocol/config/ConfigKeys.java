@@ -41,6 +41,9 @@ public final class ConfigKeys {
   public static final ConfigKey<Integer> MIN_USER_ID =
       registerKey(ofInteger("security.min-user-id", "1000", 1, 999_999_999));
 
+  /** The ARN of the role with which an isolated user reaches S3. It may contain {@code {user}}. */
+  public static final ConfigKey<String> S3_ROLE = registerKey(ofText("security.s3-role", null));
+
   /** Lets several users submit although their jobs are not isolated from each other. */
   public static final ConfigKey<Boolean> SHARED_IDENTITY =
       registerKey(ofFlag("security.shared-identity"));
@@ -48,7 +51,7 @@ public final class ConfigKeys {
   public static final ConfigKey<String> COORDINATOR_ID =
       registerKey(ofText("coordinator.id", null));
 
-  /** The {@code file:} or {@code hdfs:} directory that holds the coordinator's log. */
+  /** The {@code file:}, {@code hdfs:} or {@code s3:} directory that holds the coordinator's log. */
   public static final ConfigKey<String> STATE_URI =
       registerKey(ConfigKey.ofUri("coordinator.state-uri"));
 

@@ -1,5 +1,9 @@
 package dev.millrace.storage.hdfs;
 
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.s3.S3Credentials;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,9 +20,21 @@ public final class TaskTokens {
 
   private final List<Listener> listeners = new ArrayList<>();
   private byte[] tokens = {};
+  private volatile @Nullable S3Credentials s3Key;
 
-  /** Ignores an empty {@code replacement}. */
-  public synchronized void replaceTokens(byte[] replacement) throws IOException {
+  public S3Credentials getS3Key() throws StorageException {
+    S3Credentials key = s3Key;
+    if (key == null) {
+      throw StorageException.createPermissionError("The task has no S3 key of its submitter", null);
+    }
+    return key;
+  }
+
+  /** Keeps the tokens or the {@linkplain S3Credentials#prependTo S3 key} that {@code issued} lacks. */
+  public synchronized void replaceTokens(byte[] issued) throws IOException {
+    Optional<S3Credentials> issuedKey = S3Credentials.findInTokens(issued);
+    issuedKey.ifPresent(key -> s3Key = key);
+    byte[] replacement = issuedKey.map(key -> key.removeFrom(issued)).orElse(issued);
     if (replacement.length > 0 && !Arrays.equals(tokens, replacement)) {
       tokens = replacement;
       for (Listener listener : listeners) {

@@ -60,13 +60,13 @@ public final class RoutingStorage implements FileSystem {
     this.connector = connector;
   }
 
-  /** Reaches HDFS as {@code user}, with the tokens of {@link UserStorages#issueCredentials}. */
+  /** Reaches HDFS and S3 as {@code user}, with the tokens of {@link UserStorages#issueCredentials}. */
   public static FileSystem createForTask(String user, TaskTokens tokens) {
     // Hadoop's classes are loaded only for an hdfs: path.
     return new RoutingStorage(
         new FileStorage(),
         path -> HdfsUser.ofTokens(user, System.getenv(), tokens).connect(path),
-        S3Settings.createForUser(System.getenv(), Optional::empty));
+        S3Settings.createForUser(System.getenv(), tokens::getS3Key));
   }
 
   @Override

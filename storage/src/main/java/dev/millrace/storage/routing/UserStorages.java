@@ -1,5 +1,10 @@
 package dev.millrace.storage.routing;
 
+import dev.millrace.storage.identity.OsAccount;
+import dev.millrace.storage.s3.UserKeys;
+import dev.millrace.storage.s3.S3Credentials;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
 import dev.millrace.storage.FileSystem;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
@@ -10,18 +15,25 @@ import dev.millrace.storage.identity.FileImpersonation;
 import dev.millrace.storage.s3.S3Settings;
 import java.util.Collection;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Lets a privileged process reach storage with each user's rights. Thread-safe. */
 public final class UserStorages implements AutoCloseable {
-  private record User(HdfsUser hdfs, FileSystem storage) {}
+  private record User(HdfsUser hdfs, UserS3Key s3Key, FileSystem storage) {}
 
   private final int minUserId;
   private final boolean requiresKerberos;
+  private final @Nullable String roleTemplate;
   private final Map<String, User> usersByName = new ConcurrentHashMap<>();
 
-  public UserStorages(int minUserId, boolean requiresKerberos) {
+  /**
+   * Creates the storages.
+   *
+   * @param roleTemplate the ARN of a user's role on S3, with {@code {user}} for the name. If null, a
+   *     user's key is in {@code ~/.aws/credentials}.
+   */
+  public UserStorages(int minUserId, boolean requiresKerberos, @Nullable String roleTemplate) {
+    this.roleTemplate = roleTemplate;
     this.minUserId = minUserId;
     this.requiresKerberos = requiresKerberos;
   }
@@ -37,11 +49,17 @@ public final class UserStorages implements AutoCloseable {
   }
 
   /**
-   * Returns what the tasks of {@code user} need to reach the HDFS name services of {@code paths}.
+   * Returns what the tasks of {@code user} need to reach the HDFS name services and buckets of {@code paths}.
    */
   public TaskCredentials issueCredentials(String user, Collection<StoragePath> paths)
       throws StorageException {
-    return getUser(user).hdfs().issueCredentials(paths);
+    TaskCredentials hdfs =
+        getUser(user).hdfs().issueCredentials(paths.stream().filter(StoragePath::isHdfs).toList());
+    return paths.stream().noneMatch(StoragePath::isS3)
+        ? hdfs
+        : new TaskCredentials(
+            getUser(user).s3Key().getCredentials().prependTo(hdfs.tokens()),
+            Math.min(hdfs.refreshMillis(), UserS3Key.REFRESH_INTERVAL.toMillis()));
   }
 
   @Override
@@ -55,12 +73,19 @@ public final class UserStorages implements AutoCloseable {
         _ -> {
           HdfsUser hdfs = HdfsUser.ofProxy(name, System.getenv(), requiresKerberos);
           FileSystem local = new FileImpersonation(name, minUserId).applyTo(new FileStorage());
-          return new User(
-              hdfs,
-              new RoutingStorage(
-                  local,
-                  hdfs::connect,
-                  S3Settings.createForUser(System.getenv(), Optional::empty)));
+          var s3Key = new UserS3Key(() -> obtainS3Key(name, local));
+          S3Settings s3 = S3Settings.createForUser(System.getenv(), s3Key);
+          return new User(hdfs, s3Key, new RoutingStorage(local, hdfs::connect, s3));
         });
+  }
+
+  /** Reads a file with the user's rights, so that a link in it cannot lead to another's key. */
+  private S3Credentials obtainS3Key(String user, FileSystem local) throws StorageException {
+    if (roleTemplate != null) {
+      return UserKeys.assumeRole(
+          new S3Settings(System.getenv()), roleTemplate.replace("{user}", user), user);
+    }
+    Path home = Path.of(OsAccount.lookUp(user, minUserId).homeDirectory());
+    return UserKeys.readProfile(local, StoragePath.of(home).resolve(".aws/credentials"));
   }
 }

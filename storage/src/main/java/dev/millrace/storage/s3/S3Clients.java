@@ -1,5 +1,6 @@
 package dev.millrace.storage.s3;
 
+import java.util.regex.Pattern;
 import dev.millrace.storage.StorageException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,26 +36,16 @@ final class S3Clients {
   private static final int MAX_CONNECTION_COUNT = 512;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+  private static final Pattern ENDPOINT = Pattern.compile("https?://([\\w.-]+|\\[[0-9a-fA-F:]+])(:[0-9]{1,5})?(/[\\w./-]*)?");
 
   private S3Clients() {}
 
   static S3Client createClient(S3Settings settings) throws StorageException {
-    Optional<String> endpoint = settings.findVariable("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL");
-    Apache5HttpClient.Builder http =
-        Apache5HttpClient.builder()
-            .maxConnections(MAX_CONNECTION_COUNT)
-            .connectionTimeout(CONNECT_TIMEOUT)
-            .socketTimeout(READ_TIMEOUT)
-            .expectContinueEnabled(false);
-    Optional<String> certificateFile = settings.findVariable("AWS_CA_BUNDLE");
-    if (certificateFile.isPresent()) {
-      TrustManager[] trustManagers = readTrustManagers(certificateFile.get());
-      http.tlsTrustManagersProvider(() -> trustManagers);
-    }
+    Optional<URI> endpoint = findEndpoint(settings, "AWS_ENDPOINT_URL_S3");
     S3ClientBuilder builder =
         S3Client.builder()
-            .httpClientBuilder(http)
-            .region(findRegion(settings, endpoint.isPresent()))
+            .httpClientBuilder(createHttpBuilder(settings))
+            .region(findRegion(settings))
             .crossRegionAccessEnabled(endpoint.isEmpty())
             .credentialsProvider(createCredentialsProvider(settings))
             .forcePathStyle(
@@ -66,18 +57,38 @@ final class S3Clients {
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .overrideConfiguration(client -> client.retryStrategy(AwsRetryStrategy.doNotRetry()));
-    if (endpoint.isPresent()) {
-      if (!endpoint.get().matches("https?://[\\w.:\\[\\]-]+(/[\\w./-]*)?")) {
-        throw new StorageException("AWS_ENDPOINT_URL must have the form http[s]://HOST[:PORT]");
-      }
-      builder.endpointOverride(URI.create(endpoint.get()));
-    }
+    endpoint.ifPresent(builder::endpointOverride);
     return builder.build();
   }
 
-  /** Does not ask the instance's metadata service, whose absence takes seconds to detect. */
-  private static Region findRegion(S3Settings settings, boolean hasEndpoint)
+  static Apache5HttpClient.Builder createHttpBuilder(S3Settings settings) throws StorageException {
+    Apache5HttpClient.Builder http =
+        Apache5HttpClient.builder()
+            .maxConnections(MAX_CONNECTION_COUNT)
+            .connectionTimeout(CONNECT_TIMEOUT)
+            .socketTimeout(READ_TIMEOUT)
+            .expectContinueEnabled(false);
+    Optional<String> certificateFile = settings.findVariable("AWS_CA_BUNDLE");
+    if (certificateFile.isPresent()) {
+      TrustManager[] trustManagers = readTrustManagers(certificateFile.get());
+      http.tlsTrustManagersProvider(() -> trustManagers);
+    }
+    return http;
+  }
+
+  /** The error does not quote the value, which may have a password. */
+  static Optional<URI> findEndpoint(S3Settings settings, String serviceVariable)
       throws StorageException {
+    Optional<String> endpoint = settings.findVariable(serviceVariable, "AWS_ENDPOINT_URL");
+    if (endpoint.isPresent() && !ENDPOINT.matcher(endpoint.get()).matches()) {
+      throw new StorageException("AWS_ENDPOINT_URL must have the form http[s]://HOST[:PORT]");
+    }
+    return endpoint.map(URI::create);
+  }
+
+  /** Does not ask the instance's metadata service, whose absence takes seconds to detect. */
+  static Region findRegion(S3Settings settings) throws StorageException {
+    boolean hasEndpoint = findEndpoint(settings, "AWS_ENDPOINT_URL_S3").isPresent();
     Optional<String> region = settings.findVariable("AWS_REGION", "AWS_DEFAULT_REGION");
     if (region.isPresent() || hasEndpoint) {
       return region.map(Region::of).orElse(Region.US_EAST_1);
@@ -90,14 +101,17 @@ final class S3Clients {
     }
   }
 
-  private static AwsCredentialsProvider createCredentialsProvider(S3Settings settings) {
+  static AwsCredentialsProvider createCredentialsProvider(S3Settings settings) {
     S3Settings.UserCredentials user = settings.userCredentials;
     if (user != null) {
-      return () ->
-          convertCredentials(
-              user.findCredentials()
-                  .orElseThrow(
-                      () -> SdkClientException.create("the job's user has no S3 credentials")));
+      return () -> {
+        try {
+          S3Credentials key = user.getCredentials();
+return convertCredentials(key.accessKeyId(), key.secretAccessKey(), key.sessionToken());
+        } catch (StorageException e) {
+          throw SdkClientException.create("no key", e);
+        }
+      };
     }
     Optional<String> keyId = settings.findVariable("AWS_ACCESS_KEY_ID");
     Optional<String> secret = settings.findVariable("AWS_SECRET_ACCESS_KEY");
@@ -106,14 +120,13 @@ final class S3Clients {
     }
     String token = settings.findVariable("AWS_SESSION_TOKEN").orElse("");
     return StaticCredentialsProvider.create(
-        convertCredentials(new S3Credentials(keyId.get(), secret.get(), token)));
+        convertCredentials(keyId.get().strip(), secret.get().strip(), token.strip()));
   }
 
-  private static AwsCredentials convertCredentials(S3Credentials key) {
-    return key.sessionToken().isEmpty()
-        ? AwsBasicCredentials.create(key.accessKeyId(), key.secretAccessKey())
-        : AwsSessionCredentials.create(
-            key.accessKeyId(), key.secretAccessKey(), key.sessionToken());
+  private static AwsCredentials convertCredentials(String keyId, String secret, String token) {
+    return token.isEmpty()
+        ? AwsBasicCredentials.create(keyId, secret)
+        : AwsSessionCredentials.create(keyId, secret, token);
   }
 
   private static TrustManager[] readTrustManagers(String file) throws StorageException {

@@ -181,8 +181,7 @@ final class S3Requests {
       return switch (reply.statusCode()) {
         case 401, 403 ->
             StorageException.createPermissionError(
-                message + "; check the credentials and the bucket's policy",
-                new IOException("request ID " + reply.requestId()));
+                message + "; check the credentials and the bucket's policy", null);
         case 404 ->
             code.equals("NoSuchBucket") || code.equals("NoSuchUpload")
                 ? new StorageException(message)
@@ -193,6 +192,9 @@ final class S3Requests {
     }
     boolean isNetworkError = false;
     for (Throwable cause = error; cause != null; cause = cause.getCause()) {
+      if (cause instanceof StorageException credentialsError) {
+        return credentialsError;
+      }
       if (cause instanceof CertificateException || cause instanceof SSLPeerUnverifiedException) {
         return new StorageException(
             prefix + "the server's certificate is not trusted; set AWS_CA_BUNDLE (" + cause + ")");

@@ -1,5 +1,6 @@
 package dev.millrace.storage.s3;
 
+import dev.millrace.storage.StorageException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class S3Settings {
   /** Supplies a user's current credentials, before each request. */
   public interface UserCredentials {
-    Optional<S3Credentials> findCredentials();
+    S3Credentials getCredentials() throws StorageException;
   }
 
   private final Map<String, String> environment;
