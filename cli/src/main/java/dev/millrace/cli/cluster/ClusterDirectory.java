@@ -93,7 +93,9 @@ record ClusterDirectory(Path path) {
   }
 
   Optional<LocalS3> findS3(LocalClusterSpec spec) {
-    return spec.s3Ports().isEmpty() ? Optional.empty() : Optional.of(new LocalS3(this, spec.s3Ports()));
+    return spec.s3Ports().isEmpty()
+        ? Optional.empty()
+        : Optional.of(new LocalS3(this, spec.s3Ports()));
   }
 
   /**

@@ -65,7 +65,8 @@ final class ClusterStartCommand implements Callable<Integer> {
   @Option(
       names = "--storage",
       paramLabel = "file|hdfs|s3",
-      description = "hdfs also starts a NameNode and DataNodes, and s3 a SeaweedFS server. Default: file.")
+      description =
+          "hdfs also starts a NameNode and DataNodes, and s3 a SeaweedFS server. Default: file.")
   private @Nullable StorageKind storageKind;
 
   @Option(
@@ -123,8 +124,8 @@ final class ClusterStartCommand implements Callable<Integer> {
 
   private void validateOptions() {
     if (storageKind == StorageKind.S3) {
- var _ = LocalS3.findProgram();
- }
+      var _ = LocalS3.findProgram();
+    }
     OptionChecks.requireRange("--workers", workerCount, 0, 10_000);
     OptionChecks.requireRange("--coordinators", coordinatorCount, 1, 9);
     OptionChecks.requireRange("--datanodes", dataNodeCount, 1, 100);

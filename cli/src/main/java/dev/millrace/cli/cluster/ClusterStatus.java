@@ -55,7 +55,16 @@ public record ClusterStatus(
         coordinators,
         inspectNodes(directory.listNodes(spec, NodeRole.WORKER)),
         inspectNodes(directory.listNodes(spec, NodeRole.NAMENODE, NodeRole.DATANODE)),
-        directory.findS3(spec).map(server -> new S3(inspectNodes(directory.listNodes(spec, NodeRole.S3)).getFirst(), server.getEndpoint(), LocalS3.BUCKET_URI, server.getEnvironmentFile().toString())).orElse(null));
+        directory
+            .findS3(spec)
+            .map(
+                server ->
+                    new S3(
+                        inspectNodes(directory.listNodes(spec, NodeRole.S3)).getFirst(),
+                        server.getEndpoint(),
+                        LocalS3.BUCKET_URI,
+                        server.getEnvironmentFile().toString()))
+            .orElse(null));
   }
 
   String formatText() {
@@ -71,7 +80,9 @@ public record ClusterStatus(
       table.addRow(node.id(), Objects.toString(node.pid(), "-"), state, node.dataDirectory());
     }
     if (s3 != null) {
-      return table + "S3: %s at %s. To reach it from this shell, run: source %s\n".formatted(s3.bucketUri(), s3.endpoint(), s3.environmentFile());
+      return table
+          + "S3: %s at %s. To reach it from this shell, run: source %s\n"
+              .formatted(s3.bucketUri(), s3.endpoint(), s3.environmentFile());
     }
     return table + (hdfsUri == null ? "" : "HDFS: " + hdfsUri + "\n");
   }

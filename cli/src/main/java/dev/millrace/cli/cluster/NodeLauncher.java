@@ -117,8 +117,8 @@ final class NodeLauncher {
     ProcessBuilder builder = Distribution.createLauncherBuilder(arguments);
     builder.environment().put(LogRotation.LOG_FILE_VARIABLE, node.getLogFile().toString());
     for (LocalS3 server : directory.findS3(spec).stream().toList()) {
- server.configureClient(builder.environment());
- }
+      server.configureClient(builder.environment());
+    }
     return builder;
   }
 

@@ -23,7 +23,7 @@ public final class OutputPaths {
    */
   public static StoragePath requireAvailable(FileSystem storage, StoragePath output)
       throws StorageException {
-    StoragePath canonical = OutputPathChecker.resolveOutput(storage, output);
+    StoragePath canonical = resolveOutput(storage, output);
     if (storage.exists(canonical)) {
       throw new CommandException(ExitCode.USAGE, "output " + canonical + " already exists");
     }
@@ -36,7 +36,7 @@ public final class OutputPaths {
    */
   public static StoragePath requireReplaceable(
       FileSystem storage, StoragePath output, List<InputFile> inputs) throws StorageException {
-    StoragePath canonical = OutputPathChecker.resolveOutput(storage, output);
+    StoragePath canonical = resolveOutput(storage, output);
     try {
       if (storage.exists(canonical)) {
         OutputPathChecker.checkReplaceable(storage, canonical, inputs);
@@ -74,5 +74,17 @@ public final class OutputPaths {
       throw new CommandException(ExitCode.USAGE, conflict.get());
     }
     return canonical;
+  }
+
+  private static StoragePath resolveOutput(FileSystem storage, StoragePath output)
+      throws StorageException {
+    try {
+      return OutputPathChecker.resolveOutput(storage, output);
+    } catch (StorageException e) {
+      if (output.isS3()) {
+        throw new CommandException(ExitCode.USAGE, String.valueOf(e.getMessage()), e);
+      }
+      throw e;
+    }
   }
 }

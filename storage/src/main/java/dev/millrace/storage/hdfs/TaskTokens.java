@@ -2,12 +2,12 @@ package dev.millrace.storage.hdfs;
 
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.s3.S3Credentials;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest tokens of {@link HdfsUser#issueCredentials} for a task's clients, which outlive any
@@ -30,7 +30,9 @@ public final class TaskTokens {
     return key;
   }
 
-  /** Keeps the tokens or the {@linkplain S3Credentials#prependTo S3 key} that {@code issued} lacks. */
+  /**
+   * Keeps the tokens or the {@linkplain S3Credentials#prependTo S3 key} that {@code issued} lacks.
+   */
   public synchronized void replaceTokens(byte[] issued) throws IOException {
     Optional<S3Credentials> issuedKey = S3Credentials.findInTokens(issued);
     issuedKey.ifPresent(key -> s3Key = key);

@@ -60,7 +60,9 @@ public final class RoutingStorage implements FileSystem {
     this.connector = connector;
   }
 
-  /** Reaches HDFS and S3 as {@code user}, with the tokens of {@link UserStorages#issueCredentials}. */
+  /**
+   * Reaches HDFS and S3 as {@code user}, with the tokens of {@link UserStorages#issueCredentials}.
+   */
   public static FileSystem createForTask(String user, TaskTokens tokens) {
     // Hadoop's classes are loaded only for an hdfs: path.
     return new RoutingStorage(

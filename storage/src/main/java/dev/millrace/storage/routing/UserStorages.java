@@ -1,10 +1,5 @@
 package dev.millrace.storage.routing;
 
-import dev.millrace.storage.identity.OsAccount;
-import dev.millrace.storage.s3.UserKeys;
-import dev.millrace.storage.s3.S3Credentials;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import dev.millrace.storage.FileSystem;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
@@ -12,10 +7,15 @@ import dev.millrace.storage.file.FileStorage;
 import dev.millrace.storage.hdfs.HdfsUser;
 import dev.millrace.storage.hdfs.TaskCredentials;
 import dev.millrace.storage.identity.FileImpersonation;
+import dev.millrace.storage.identity.OsAccount;
+import dev.millrace.storage.s3.S3Credentials;
 import dev.millrace.storage.s3.S3Settings;
+import dev.millrace.storage.s3.UserKeys;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Lets a privileged process reach storage with each user's rights. Thread-safe. */
 public final class UserStorages implements AutoCloseable {
@@ -26,11 +26,15 @@ public final class UserStorages implements AutoCloseable {
   private final @Nullable String roleTemplate;
   private final Map<String, User> usersByName = new ConcurrentHashMap<>();
 
+  public UserStorages(int minUserId, boolean requiresKerberos) {
+    this(minUserId, requiresKerberos, null);
+  }
+
   /**
    * Creates the storages.
    *
-   * @param roleTemplate the ARN of a user's role on S3, with {@code {user}} for the name. If null, a
-   *     user's key is in {@code ~/.aws/credentials}.
+   * @param roleTemplate the ARN of a user's role on S3, with {@code {user}} for the name. If null,
+   *     a user's key is in {@code ~/.aws/credentials}.
    */
   public UserStorages(int minUserId, boolean requiresKerberos, @Nullable String roleTemplate) {
     this.roleTemplate = roleTemplate;
@@ -49,7 +53,8 @@ public final class UserStorages implements AutoCloseable {
   }
 
   /**
-   * Returns what the tasks of {@code user} need to reach the HDFS name services and buckets of {@code paths}.
+   * Returns what the tasks of {@code user} need to reach the HDFS name services and buckets of
+   * {@code paths}.
    */
   public TaskCredentials issueCredentials(String user, Collection<StoragePath> paths)
       throws StorageException {

@@ -1,6 +1,5 @@
 package dev.millrace.storage.s3;
 
-import java.util.regex.Pattern;
 import dev.millrace.storage.StorageException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +12,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -36,7 +36,8 @@ final class S3Clients {
   private static final int MAX_CONNECTION_COUNT = 512;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
-  private static final Pattern ENDPOINT = Pattern.compile("https?://([\\w.-]+|\\[[0-9a-fA-F:]+])(:[0-9]{1,5})?(/[\\w./-]*)?");
+  private static final Pattern ENDPOINT =
+      Pattern.compile("https?://([\\w.-]+|\\[[0-9a-fA-F:]+])(:[0-9]{1,5})?(/[\\w./-]*)?");
 
   private S3Clients() {}
 
@@ -107,7 +108,7 @@ final class S3Clients {
       return () -> {
         try {
           S3Credentials key = user.getCredentials();
-return convertCredentials(key.accessKeyId(), key.secretAccessKey(), key.sessionToken());
+          return convertCredentials(key.accessKeyId(), key.secretAccessKey(), key.sessionToken());
         } catch (StorageException e) {
           throw SdkClientException.create("no key", e);
         }

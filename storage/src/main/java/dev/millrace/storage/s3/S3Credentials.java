@@ -37,7 +37,10 @@ public record S3Credentials(String accessKeyId, String secretAccessKey, String s
     byte[] line =
         (LINE_PREFIX + accessKeyId + " " + secretAccessKey + " " + sessionToken + "\n")
             .getBytes(ISO_8859_1);
-    return ByteBuffer.allocate(line.length + hadoopTokens.length).put(line).put(hadoopTokens).array();
+    return ByteBuffer.allocate(line.length + hadoopTokens.length)
+        .put(line)
+        .put(hadoopTokens)
+        .array();
   }
 
   @Override

@@ -32,7 +32,10 @@ public final class UserKeys {
   public static S3Credentials readProfile(ObjectStore storage, StoragePath file)
       throws StorageException {
     String problem = "The coordinator finds no S3 key in the [default] profile of " + file;
-    if (storage.findStatus(file).filter(status -> status.kind() == FileStatus.Kind.FILE).isEmpty()) {
+    if (storage
+        .findStatus(file)
+        .filter(status -> status.kind() == FileStatus.Kind.FILE)
+        .isEmpty()) {
       throw StorageException.createPermissionError(problem, null);
     }
     try (InputStream input = storage.openFile(file, 0)) {

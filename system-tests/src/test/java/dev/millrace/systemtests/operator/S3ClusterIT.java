@@ -1,0 +1,198 @@
+package dev.millrace.systemtests.operator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.routing.RoutingStorage;
+import dev.millrace.systemtests.SharedCluster;
+import dev.millrace.systemtests.client.Cli;
+import dev.millrace.systemtests.client.CommandResult;
+import dev.millrace.systemtests.support.Polling;
+import dev.millrace.systemtests.support.Processes;
+import dev.millrace.testsupport.s3.SeaweedServer;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A local cluster whose log, artifacts and input are on SeaweedFS. */
+class S3ClusterIT {
+  private static final StoragePath BUCKET = StoragePath.parse("s3://millrace");
+  private static final Map<String, String> ENVIRONMENT = new HashMap<>();
+
+  @TempDir private static Path directory;
+  private static @Nullable StartedCluster cluster;
+  private static RoutingStorage storage;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    assumeTrue(SeaweedServer.isInstalled(), "SeaweedFS is not installed");
+    ENVIRONMENT.put(
+        "PATH",
+        SeaweedServer.findProgram().orElseThrow().getParent() + ":" + System.getenv("PATH"));
+    cluster = new StartedCluster(directory.resolve("cluster"));
+    JsonNode status = startNodes("--storage", "s3", "--coordinators", 2, "--workers", 1);
+    for (String line : Files.readAllLines(Path.of(status.at("/s3/environmentFile").asText()))) {
+      String[] words = line.split("[ =]", 3);
+      if (words[0].equals("export")) {
+        ENVIRONMENT.put(words[1], words[2]);
+      }
+    }
+    storage = new RoutingStorage(ENVIRONMENT);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @Test
+  void readsPrefixesAndGlobsByTheRulesOfDirectories() throws Exception {
+    var compressed = new ByteArrayOutputStream();
+    try (var gzip = new GZIPOutputStream(compressed)) {
+      gzip.write("k\t3\n".getBytes(UTF_8));
+    }
+    storage.publishFile(BUCKET.resolve("logs/a0.gz"), compressed.toByteArray());
+    writeObject("logs/a-b", "k\t1\n");
+    writeObject("logs/a/b é+%", "k\t2\n");
+    writeObject("logs/empty", "");
+    writeObject("logs/_SUCCESS", "k\thidden\n");
+    writeObject("logs/.staging/part", "k\thidden\n");
+    writeObject("logs2/part", "k\tsibling\n");
+    List<Object> job =
+        List.of(
+            "run",
+            "--mapper",
+            "cat",
+            "--reducer",
+            "cat",
+            "--reducers",
+            1,
+            "--input",
+            "s3a://millrace/logs",
+            "--input",
+            "s3://millrace/l*s/a-?");
+
+    for (Object mode : List.of("--sequential", "--cluster=" + cluster.directory())) {
+      Path output = Files.createTempDirectory(directory, "parent").resolve("output");
+      runCommand(job, mode, "--output", output).requireSuccess();
+      assertThat(SharedCluster.readRows(output)).containsExactly("k\t1", "k\t2", "k\t3");
+
+      CommandResult refusal = runCommand(job, mode, "--output", "s3://millrace/output");
+      assertThat(refusal.exitCode()).isEqualTo(2);
+      assertThat(refusal.stderr()).contains("plain S3 prefix", "--output iceberg:");
+    }
+  }
+
+  @Test
+  void replacedObjectFailsTheJob() throws Exception {
+    var blocker = new GatedJob(directory, "blocker");
+    cluster.runCommand(blocker.createArguments(), "--detach").requireSuccess();
+    blocker.waitUntilStarted();
+    writeObject("changing/part", "old\n");
+    cluster
+        .runCommand(
+            List.of("run", "--mapper", "cat", "--job-id", "changed", "--detach"),
+            List.of("--input", "s3://millrace/changing", "--output", directory.resolve("changed")))
+        .requireSuccess();
+
+    storage.deleteFile(BUCKET.resolve("changing/part"));
+    writeObject("changing/part", "new\n");
+    blocker.openGate();
+
+    CommandResult result = cluster.runCommand("wait", "changed");
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.stdout() + result.stderr()).contains("changed after the job was submitted");
+    assertThat(directory.resolve("changed")).doesNotExist();
+  }
+
+  @Test
+  void jobSurvivesAPausedLeaderAKilledLeaderAndAKilledServer() throws Exception {
+    var job = new GatedJob(directory, "survivor");
+    cluster.runCommand(job.createArguments(), "--file", "pom.xml", "--detach").requireSuccess();
+    job.waitUntilStarted();
+
+    long pausedId = waitForLeaderOtherThan(0);
+    Processes.sendSignal("STOP", List.of(ProcessHandle.of(pausedId).orElseThrow()));
+    long successorId;
+    try {
+      successorId = waitForLeaderOtherThan(pausedId);
+    } finally {
+      Processes.sendSignal("CONT", List.of(ProcessHandle.of(pausedId).orElseThrow()));
+    }
+    killProcess(successorId);
+    waitForLeaderOtherThan(successorId);
+    JsonNode status = cluster.runClusterCommand("status");
+    killProcess(status.at("/s3/server/pid").asLong());
+    // The new worker has no cached artifact.
+    ProcessHandle.of(status.at("/workers/0/pid").asLong()).orElseThrow().destroyForcibly();
+    Polling.waitUntil(
+        "the worker has exited",
+        () -> !cluster.runClusterCommand("status").at("/workers/0/alive").asBoolean());
+    Processes.runCommand("rm", "-rf", status.at("/workers/0/dataDirectory").asText());
+    startNodes();
+    job.openGate();
+
+    cluster.runCommand("wait", "survivor").requireSuccess();
+    assertThat(SharedCluster.readRows(job.getOutputDirectory()))
+        .containsExactlyInAnyOrder("a\t1", "b\t2");
+    try (var files = Files.list(cluster.directory().resolve("nodes"))) {
+      for (Path node : files.filter(Files::isDirectory).toList()) {
+        assertThat(node.resolve("node.log"))
+            .content()
+            .doesNotContain(ENVIRONMENT.get("AWS_SECRET_ACCESS_KEY"));
+      }
+    }
+  }
+
+  private static void killProcess(long processId) {
+    ProcessHandle.of(processId).orElseThrow().destroyForcibly();
+  }
+
+  private static long waitForLeaderOtherThan(long processId) {
+    return Polling.waitFor(
+        "another coordinator leads",
+        () ->
+            cluster
+                .runClusterCommand("status")
+                .get("coordinators")
+                .valueStream()
+                .filter(node -> node.get("leader").asBoolean())
+                .map(node -> node.get("pid").asLong())
+                .filter(leaderId -> leaderId != processId)
+                .findFirst());
+  }
+
+  private static JsonNode startNodes(Object... options) {
+    return runCommand(
+            List.of("cluster", "start", "--dir", cluster.directory(), "--json"),
+            List.of("--slots", 1, "--task-memory", "256m"),
+            List.of(options))
+        .requireSuccess()
+        .parseJson();
+  }
+
+  private static CommandResult runCommand(Object... arguments) {
+    ProcessBuilder builder = Cli.buildProcess(arguments);
+    builder.environment().putAll(ENVIRONMENT);
+    return Cli.runProcess(builder);
+  }
+
+  private static void writeObject(String key, String content) throws IOException {
+    storage.publishFile(BUCKET.resolve(key), content.getBytes(UTF_8));
+  }
+}
