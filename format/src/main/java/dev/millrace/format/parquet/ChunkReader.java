@@ -26,6 +26,9 @@ final class ChunkReader {
   private static final int MAX_HEADER_BYTES = 64 << 20;
   private static final int MAX_PAGE_BYTES = 1 << 30;
 
+  /** {@link #readHeader} skips data pages while their values fit into this count, and lowers it. */
+  long skippableValueCount;
+
   private final PinnedFile file;
   private final PageDecompressor decompressor;
   private final boolean readsAhead;
@@ -83,6 +86,26 @@ final class ChunkReader {
 
   /** Returns the next page's header, or null at the end of the chunk. */
   @Nullable PageHeader readHeader() throws IOException {
+    while (true) {
+      PageHeader header = parseHeader();
+      int valueCount = header == null ? 0 : countValues(header);
+      if (header == null || valueCount <= 0 || valueCount > skippableValueCount) {
+        return header;
+      }
+      skippableValueCount -= valueCount;
+      fillWindow(header.getCompressed_page_size());
+      position += header.getCompressed_page_size();
+    }
+  }
+
+  private static int countValues(PageHeader header) {
+    if (header.isSetData_page_header()) {
+      return header.getData_page_header().getNum_values();
+    }
+    return header.isSetData_page_header_v2() ? header.getData_page_header_v2().getNum_values() : 0;
+  }
+
+  private @Nullable PageHeader parseHeader() throws IOException {
     if (getRemainingBytes() == 0) {
       return null;
     }

@@ -9,15 +9,29 @@ import org.apache.parquet.format.Type;
 
 /** Floating-point numbers of 16, 32 and 64 bits. */
 final class FloatingPointColumn extends ValueColumn {
-  private final Type type;
+  private final Type storedType;
+
+  /** Differs from the stored type if a table has promoted the column. */
+  private Type type;
 
   /** From this magnitude on, several integers round to one value of the stored type. */
-  private final double exactIntegerLimit;
+  private double exactIntegerLimit;
 
   FloatingPointColumn(String name, LeafReader reader) {
     super(name, reader);
-    type = reader.leaf.element.getType();
+    storedType = reader.leaf.element.getType();
+    type = storedType;
     exactIntegerLimit = type == Type.DOUBLE ? 0x1p53 : type == Type.FLOAT ? 0x1p24 : 0x1p11;
+  }
+
+  /** Makes each value the double that equals it exactly, as Iceberg's other readers do. */
+  void promoteToDouble() {
+    type = Type.DOUBLE;
+    exactIntegerLimit = 0x1p53;
+  }
+
+  boolean isDouble() {
+    return type == Type.DOUBLE;
   }
 
   @Override
@@ -34,10 +48,10 @@ final class FloatingPointColumn extends ValueColumn {
 
   private double readStoredValue(int row) {
     long bits = readBits(row);
-    if (type == Type.DOUBLE) {
+    if (storedType == Type.DOUBLE) {
       return Double.longBitsToDouble(bits);
     }
-    return type == Type.FLOAT
+    return storedType == Type.FLOAT
         ? Float.intBitsToFloat((int) bits)
         : Float.float16ToFloat(
             (short) Bytes.readPaddedWord(reader.bytes, ByteRange.getStart(bits)));

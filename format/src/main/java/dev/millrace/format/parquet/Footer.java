@@ -124,7 +124,7 @@ final class Footer {
     return readRange(file, fileLength - length, length);
   }
 
-  private static byte[] readRange(PinnedFile file, long offset, int length) throws IOException {
+  static byte[] readRange(PinnedFile file, long offset, int length) throws IOException {
     var bytes = new byte[length];
     try (InputStream input = file.openRanges(List.of(new FileRange(offset, length)))) {
       input.readNBytes(bytes, 0, length);

@@ -4,6 +4,7 @@ import java.io.ByteArrayInputStream;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.parquet.format.FileMetaData;
+import shaded.parquet.org.apache.thrift.TBase;
 import shaded.parquet.org.apache.thrift.TConfiguration;
 import shaded.parquet.org.apache.thrift.TException;
 import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
@@ -26,9 +27,18 @@ final class MetadataParser {
 
   private MetadataParser() {}
 
-  /** Skips the encoding statistics, so that an unknown encoding fails only its own column. */
   static FileMetaData parseFooter(byte[] bytes, int offset, int length) {
-    var metadata = new FileMetaData();
+    return parseStructure(new FileMetaData(), bytes, offset, length);
+  }
+
+  /** Parses a part of a page index, which belongs to the footer. */
+  static <T extends TBase<?, ?>> T parseStructure(T structure, byte[] bytes) {
+    return parseStructure(structure, bytes, 0, bytes.length);
+  }
+
+  /** Skips the encoding statistics, so that an unknown encoding fails only its own column. */
+  private static <T extends TBase<?, ?>> T parseStructure(
+      T metadata, byte[] bytes, int offset, int length) {
     try {
       var transport =
           new TIOStreamTransport(

@@ -2,16 +2,22 @@ package dev.millrace.format.parquet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.millrace.format.filter.RowMask;
 import dev.millrace.format.vector.BatchColumn;
 import dev.millrace.format.vector.RowBatch;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 
 /** The current rows of a {@link ParquetReader}, and the column of their records. */
 final class ParquetBatch extends BatchColumn implements RowBatch {
   private final String uri;
   private final List<BatchColumn> columns;
+  private final int[] selectedRows = new int[ParquetReader.BATCH_ROW_COUNT];
+  private @Nullable RowMask failures;
+  private int firstMaskRow;
+  private int selectedCount;
   private int rowCount;
   private long firstRowIndex;
   private long rowGroupMidpoint;
@@ -22,10 +28,31 @@ final class ParquetBatch extends BatchColumn implements RowBatch {
     this.columns = columns;
   }
 
-  void setRows(long firstRowIndex, int rowCount, long rowGroupMidpoint) {
-    this.firstRowIndex = firstRowIndex;
+  /** Takes a batch of {@code group}, and the group's mask, which is null if it has all rows. */
+  void setRows(ParquetFile.Group group, long firstRow, int rowCount, @Nullable RowMask mask) {
+    firstRowIndex = group.firstRowIndex() + firstRow;
     this.rowCount = rowCount;
-    this.rowGroupMidpoint = rowGroupMidpoint;
+    rowGroupMidpoint = group.midpoint();
+    firstMaskRow = (int) firstRow;
+    failures = mask != null && mask.hasFailures() ? mask : null;
+    selectedCount = mask == null ? rowCount : mask.copyRows(firstMaskRow, rowCount, selectedRows);
+  }
+
+  @Override
+  public int @Nullable [] getSelectedRows() {
+    return selectedCount == rowCount && failures == null ? null : selectedRows;
+  }
+
+  @Override
+  public int getSelectedCount() {
+    return selectedCount;
+  }
+
+  @Override
+  public void checkRecord(int row) {
+    if (failures != null) {
+      failures.checkRow(firstMaskRow + row);
+    }
   }
 
   @Override

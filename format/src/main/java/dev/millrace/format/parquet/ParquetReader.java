@@ -1,104 +1,113 @@
 package dev.millrace.format.parquet;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.millrace.format.filter.InputFilter;
+import dev.millrace.format.parquet.ParquetFile.Group;
 import dev.millrace.format.range.RangeSource;
-import dev.millrace.format.vector.NullDirectory;
 import dev.millrace.format.vector.Projection;
 import dev.millrace.format.vector.RowBatch;
-import dev.millrace.storage.FileRange;
+import dev.millrace.storage.DeleteFile;
 import dev.millrace.storage.ObjectStore;
-import dev.millrace.storage.PinnedFile;
-import dev.millrace.storage.StorageException;
-import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.TableFile;
 import dev.millrace.table.manifest.InputSplit;
+import dev.millrace.table.predicate.RowPredicate;
 import java.io.IOException;
-import java.io.InputStream;
-import java.util.ArrayList;
 import java.util.List;
-import org.apache.parquet.format.ColumnChunk;
-import org.apache.parquet.format.FileMetaData;
-import org.apache.parquet.format.RowGroup;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the projected columns of the row groups whose midpoints lie in one range of a file. */
+/**
+ * Reads the projected columns of the row groups whose midpoints lie in one range of a file. It
+ * first selects the rows, so that it skips the row groups and pages without any.
+ */
 public final class ParquetReader implements RangeSource<RowBatch> {
   /** Small enough that a batch's decoded columns stay in the processor's caches. */
   static final int BATCH_ROW_COUNT = 1024;
 
-  /** The limit on the stored bytes of all columns in memory, unless their pages are longer. */
-  private static final int BUFFER_BYTES = 32 << 20;
-
-  private static final int MIN_WINDOW_BYTES = 64 << 10;
-
-  private record OwnedGroup(RowGroup metadata, int index, long firstRowIndex, long midpoint) {}
-
   private final InputSplit.Range range;
-  private final PageDecompressor decompressor = new PageDecompressor();
-  private final List<LeafReader> leaves;
-  private final List<GroupColumn> groupColumns;
   private final ParquetBatch batch;
-  private final List<OwnedGroup> rowGroups;
-  private final int windowBytes;
+  private final RowSelection selection;
+  private final ObjectStore storage;
+  private final ColumnBinder binder;
+  private final int bufferBytes;
+  private final long firstRowIndex;
   private final long rowCount;
-  private final InputStream firstWindows;
-  private int rowGroupIndex;
-  private long rowIndexInGroup;
+  private @Nullable ColumnCursor cursor;
   private long finishedRowCount;
 
   public static ParquetReader open(
       ObjectStore storage, InputSplit.Range range, Projection projection) throws IOException {
-    return open(storage, range, projection, BUFFER_BYTES);
+    return open(storage, range, projection, InputFilter.of(RowPredicate.TRUE));
+  }
+
+  public static ParquetReader open(
+      ObjectStore storage, InputSplit.Range range, Projection projection, InputFilter filter)
+      throws IOException {
+    return open(storage, range, projection, filter, ColumnCursor.BUFFER_BYTES);
   }
 
   static ParquetReader open(
       ObjectStore storage, InputSplit.Range range, Projection projection, int bufferBytes)
       throws IOException {
+    return open(storage, range, projection, InputFilter.of(RowPredicate.TRUE), bufferBytes);
+  }
+
+  static ParquetReader open(
+      ObjectStore storage,
+      InputSplit.Range range,
+      Projection projection,
+      InputFilter filter,
+      int bufferBytes)
+      throws IOException {
     try {
-      return new ParquetReader(
-          storage.openPinnedFile(range.file()), range, projection, bufferBytes);
+      return new ParquetReader(storage, range, projection, filter, bufferBytes);
     } catch (InvalidParquetException e) {
-      throw createFailure(range, "", e);
+      throw ParquetFile.createFailure(range.file().path(), "", e);
     }
   }
 
   private ParquetReader(
-      PinnedFile file, InputSplit.Range range, Projection projection, int bufferBytes)
+      ObjectStore storage,
+      InputSplit.Range range,
+      Projection projection,
+      InputFilter filter,
+      int bufferBytes)
       throws IOException {
     this.range = range;
-    FileMetaData metadata = Footer.readMetadata(file, range.file().length());
-    SchemaNode schema = SchemaNode.parseSchema(metadata.getSchema());
-    StoragePath path = range.file().path();
-    var binder =
-        new ColumnBinder(
-            path,
-            WriterCalendar.fromMetadata(metadata),
-            NullDirectory.forParquet(metadata.getCreated_by()),
-            leaf ->
-                new LeafReader(
-                    leaf,
-                    new ChunkReader(file, decompressor, path.isS3()),
-                    !projection.mayRetainViews()));
-    // A writer that had no rows may not have known the columns.
-    boolean hasRows = metadata.getRow_groups().stream().anyMatch(group -> group.getNum_rows() != 0);
+    var file = new ParquetFile(range.file(), storage.openPinnedFile(range.file()));
+    this.storage = storage;
+    this.bufferBytes = bufferBytes;
+    binder = ColumnBinder.forJob(file, !projection.mayRetainViews());
     batch =
         new ParquetBatch(
-            path.toString(), hasRows ? binder.bindFields(projection.fields(), schema) : List.of());
-    leaves = binder.getReaders();
-    groupColumns = binder.getGroups();
-    rowGroups = selectRowGroups(metadata, schema, range);
-    rowCount = rowGroups.stream().mapToLong(group -> group.metadata().getNum_rows()).sum();
-    windowBytes =
-        Math.max(Math.min(MIN_WINDOW_BYTES, bufferBytes), bufferBytes / Math.max(1, leaves.size()));
-    firstWindows = file.openRanges(listFirstWindows());
+            range.file().path().toString(),
+            file.hasRows() ? binder.bindFields(projection.fields()) : List.of());
+    List<Group> groups = file.listGroups(range.offset(), range.length());
+    firstRowIndex = groups.isEmpty() ? 0 : groups.getFirst().firstRowIndex();
+    rowCount = groups.stream().mapToLong(Group::getRowCount).sum();
+    selection = new RowSelection(file, groups, filter);
+    // This may run ahead on another thread, whereas the filter belongs to the task's.
+    if (filter.selectsAllRows() && listDeleteFiles().isEmpty()) {
+      cursor = openCursor();
+    }
   }
 
   @Override
   public @Nullable RowBatch readNext() throws IOException {
-    for (; rowGroupIndex < rowGroups.size(); rowGroupIndex++, rowIndexInGroup = 0) {
-      if (readBatch(rowGroups.get(rowGroupIndex))) {
-        return batch;
-      }
+    if (cursor == null) {
+      cursor = openCursor();
     }
-    return null;
+    if (!cursor.advance()) {
+      finishedRowCount = rowCount;
+      return null;
+    }
+    Group group = cursor.getGroup();
+    batch.setRows(group, cursor.getFirstRow(), cursor.getRowCount(), selection.findMask(group));
+    finishedRowCount =
+        Math.min(
+            rowCount,
+            group.firstRowIndex() + cursor.getFirstRow() + cursor.getRowCount() - firstRowIndex);
+    return batch;
   }
 
   @Override
@@ -110,109 +119,28 @@ public final class ParquetReader implements RangeSource<RowBatch> {
 
   @Override
   public void close() throws IOException {
-    try (decompressor) {
-      firstWindows.close();
-      for (LeafReader leaf : leaves) {
-        leaf.getChunkReader().close();
-      }
+    if (cursor != null) {
+      cursor.close();
     }
   }
 
-  private static List<OwnedGroup> selectRowGroups(
-      FileMetaData metadata, SchemaNode schema, InputSplit.Range range) {
-    List<OwnedGroup> owned = new ArrayList<>();
-    long firstRowIndex = 0;
-    for (int index = 0; index < metadata.getRow_groups().size(); index++) {
-      RowGroup group = metadata.getRow_groups().get(index);
-      if (group.getNum_rows() != 0) {
-        InvalidParquetException.check(
-            group.getNum_rows() > 0 && group.getColumnsSize() == schema.getLeafCount(),
-            "a row group does not match the schema");
-        long midpoint = Footer.findMidpoint(group, range.file().length());
-        if (midpoint >= range.offset() && midpoint - range.offset() < range.length()) {
-          owned.add(new OwnedGroup(group, index, firstRowIndex, midpoint));
-        }
-        firstRowIndex += group.getNum_rows();
-      }
-    }
-    InvalidParquetException.check(
-        firstRowIndex >= metadata.getNum_rows(),
-        "the row groups hold fewer rows than the footer counts");
-    return owned;
+  private List<DeleteFile> listDeleteFiles() {
+    TableFile table = range.file().tableFile();
+    return table == null ? List.of() : table.deleteFiles();
   }
 
-  /**
-   * Returns the ranges of the shared stream, in the order of their use. Adjacent ones are joined.
-   */
-  private List<FileRange> listFirstWindows() {
-    List<FileRange> windows = new ArrayList<>();
-    for (OwnedGroup group : rowGroups) {
-      for (LeafReader leaf : leaves) {
-        FileRange chunk = Footer.findRange(getChunk(group, leaf), range.file().length());
-        FileRange window = ChunkReader.getFirstWindow(chunk, windowBytes);
-        if (!windows.isEmpty() && windows.getLast().getEnd() == window.offset()) {
-          FileRange previous = windows.removeLast();
-          window = new FileRange(previous.offset(), previous.length() + window.length());
-        }
-        windows.add(window);
-      }
-    }
-    return windows;
-  }
-
-  /** Returns false at the end of {@code group}. */
-  private boolean readBatch(OwnedGroup group) throws IOException {
-    int count = (int) Math.min(BATCH_ROW_COUNT, group.metadata().getNum_rows() - rowIndexInGroup);
-    int leafIndex = 0;
+  private ColumnCursor openCursor() throws IOException {
     try {
-      for (; leafIndex < leaves.size(); leafIndex++) {
-        LeafReader leaf = leaves.get(leafIndex);
-        if (rowIndexInGroup == 0) {
-          startChunk(leaf, getChunk(group, leaf));
-        }
-        if (count == 0) {
-          leaf.checkChunkEnd();
-        } else {
-          count = Math.min(count, leaf.getAvailableRowCount());
-        }
+      if (binder.file.hasRows() && !selection.filter.selectsAllRows()) {
+        selection.applyPredicate(bufferBytes);
       }
-      if (count == 0) {
-        return false;
+      if (!listDeleteFiles().isEmpty()) {
+        new TableDeletes(storage, binder.file, requireNonNull(range.file().tableFile()), selection)
+            .applyDeletes();
       }
-      for (leafIndex = 0; leafIndex < leaves.size(); leafIndex++) {
-        leaves.get(leafIndex).readRows(count);
-      }
+      return new ColumnCursor(binder, selection.groups, selection::findRows, bufferBytes);
     } catch (InvalidParquetException e) {
-      String column = leaves.get(leafIndex).leaf.path;
-      throw createFailure(range, "column " + column + " of row group " + group.index() + ": ", e);
+      throw ParquetFile.createFailure(range.file().path(), "", e);
     }
-    groupColumns.forEach(GroupColumn::indexBatch);
-    batch.setRows(group.firstRowIndex() + rowIndexInGroup, count, group.midpoint());
-    rowIndexInGroup += count;
-    finishedRowCount += count;
-    return true;
-  }
-
-  private void startChunk(LeafReader leaf, ColumnChunk chunk) throws IOException {
-    InvalidParquetException.check(!chunk.isSetCrypto_metadata(), "it is encrypted");
-    InvalidParquetException.check(
-        chunk.getMeta_data().getType() == leaf.leaf.element.getType(),
-        "its type differs from the schema's");
-    leaf.getChunkReader()
-        .startChunk(
-            Footer.findRange(chunk, range.file().length()),
-            chunk.getMeta_data().getCodec(),
-            windowBytes,
-            firstWindows);
-  }
-
-  private static ColumnChunk getChunk(OwnedGroup group, LeafReader leaf) {
-    return group.metadata().getColumns().get(leaf.leaf.firstLeafIndex);
-  }
-
-  private static StorageException createFailure(
-      InputSplit.Range range, String location, InvalidParquetException cause) {
-    return new StorageException(
-        "Cannot read " + range.file().path() + ": " + location + cause.getMessage(), cause);
   }
 }

@@ -3,9 +3,11 @@ package dev.millrace.format.parquet;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.format.vector.TextSpellings;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
 
 /** Timestamps and dates. A timestamp without a time zone is read as UTC. */
 final class TemporalColumn extends ValueColumn {
@@ -30,9 +32,30 @@ final class TemporalColumn extends ValueColumn {
   private final Unit unit;
   private long minEpochSecond = Long.MIN_VALUE;
 
+  /** Whether a value is a date, rather than a timestamp. */
+  private boolean isDate;
+
   TemporalColumn(String name, LeafReader reader, Unit unit) {
     super(name, reader);
     this.unit = unit;
+    isDate = unit == Unit.DAYS;
+  }
+
+  void promoteToTimestamp() {
+    isDate = false;
+  }
+
+  /** Returns the seconds for which 1 is stored, or null if values need more than scaling. */
+  @Nullable BigDecimal findUnitSeconds() {
+    return minEpochSecond != Long.MIN_VALUE
+        ? null
+        : switch (unit) {
+          case DAYS -> BigDecimal.valueOf(SECONDS_PER_DAY);
+          case MILLIS -> BigDecimal.valueOf(1, 3);
+          case MICROS -> BigDecimal.valueOf(1, 6);
+          case NANOS -> BigDecimal.valueOf(1, 9);
+          case INT96 -> null;
+        };
   }
 
   /** Makes a bad record of each value that {@code calendar} may have shifted. */
@@ -46,13 +69,12 @@ final class TemporalColumn extends ValueColumn {
 
   @Override
   void observeText() {
-    getSpellings()
-        .observeStoredValue(unit == Unit.DAYS ? TextSpellings.DATE : TextSpellings.TIMESTAMP);
+    getSpellings().observeStoredValue(isDate ? TextSpellings.DATE : TextSpellings.TIMESTAMP);
   }
 
   @Override
   Object readValue(int row) {
-    return unit == Unit.DAYS ? getDate(row) : getInstant(row);
+    return isDate ? getDate(row) : getInstant(row);
   }
 
   @Override

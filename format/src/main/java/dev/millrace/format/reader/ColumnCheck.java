@@ -1,9 +1,13 @@
 package dev.millrace.format.reader;
 
+import dev.millrace.format.filter.InputFilter;
 import dev.millrace.format.range.RangeSource;
 import dev.millrace.format.range.StorageFailures;
 import dev.millrace.format.record.InputOption;
+import dev.millrace.format.record.InputTally;
 import dev.millrace.format.record.JobSettings;
+import dev.millrace.format.record.TaskFailure;
+import dev.millrace.format.text.TextRows;
 import dev.millrace.format.vector.Projection;
 import dev.millrace.format.vector.RowBatch;
 import dev.millrace.format.vector.SchemaException;
@@ -11,6 +15,7 @@ import dev.millrace.storage.InputFile;
 import dev.millrace.storage.ObjectStore;
 import dev.millrace.table.manifest.InputSplit;
 import dev.millrace.table.pipeline.PipelineGraph;
+import dev.millrace.table.predicate.RowPredicate;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +27,11 @@ import org.apache.commons.io.function.IOFunction;
 public final class ColumnCheck {
   /** Each mostly waits for a disk. */
   private static final int THREAD_COUNT = 64;
+
+  private static final int MAX_PROBED_FILE_COUNT = 16;
+
+  /** A batch of text has about 128 KiB. */
+  private static final int MAX_PROBED_BATCH_COUNT = 8;
 
   private final ObjectStore storage;
   private final IOFunction<String, List<InputFile>> inputLister;
@@ -61,6 +71,7 @@ public final class ColumnCheck {
       throws IOException {
     var projection = new Projection(settings.getInputColumns(sourceIndex), false);
     if (projection.fields().isEmpty()) {
+      SplitInput.checkNoPredicate(settings);
       return;
     }
 
@@ -84,6 +95,67 @@ public final class ColumnCheck {
     if (mismatch.isPresent()) {
       throw StorageFailures.toTaskFailure(mismatch.get());
     }
+    if (InputOption.WHERE.findValue(settings).isPresent()) {
+      checkPredicate(files, settings, projection);
+    }
+  }
+
+  /**
+   * Evaluates the predicate on the start of the first files, and on further headers and footers
+   * until each of its columns has been found. What this leaves open, the tasks decide.
+   */
+  private void checkPredicate(List<InputFile> files, JobSettings settings, Projection projection) {
+    var tally = new InputTally();
+    var filter =
+        new InputFilter(SplitInput.parsePredicate(settings), projection.fields(), settings, tally);
+    boolean isConclusive = true;
+    for (int index = 0; index < files.size() && !Thread.currentThread().isInterrupted(); index++) {
+      boolean lacksColumn = tally.getColumnPresence().containsValue(false);
+      boolean isProbed = index < MAX_PROBED_FILE_COUNT;
+      if (index > 0 && !lacksColumn && !(isProbed && filter.findTypeError().isPresent())) {
+        break;
+      }
+      if (files.get(index).length() > 0) {
+        isConclusive &= probeFile(files.get(index), settings, projection, filter, isProbed);
+      }
+    }
+    Optional<String> typeError = filter.findTypeError();
+    if (typeError.isPresent()) {
+      throw new TaskFailure(
+          TaskFailure.Kind.INVALID_JOB,
+          "No value in the first rows has the type of its literal in --where: " + typeError.get());
+    }
+    if (isConclusive && !Thread.currentThread().isInterrupted()) {
+      tally.checkColumnsFound();
+    }
+  }
+
+  /** Returns whether it has seen all of the file's columns. */
+  private boolean probeFile(
+      InputFile file,
+      JobSettings settings,
+      Projection projection,
+      InputFilter filter,
+      boolean readsRows) {
+    try (var input = new SplitInput(storage, new InputSplit(List.of()), settings)) {
+      boolean isParquet = InputFormat.resolveFormat(storage, file, settings) == InputFormat.PARQUET;
+      var range = new InputSplit.Range(file, 0, isParquet ? 1 : file.length());
+      try (RangeSource<RowBatch> source = input.openRange(range, projection, filter)) {
+        for (int count = 0;
+            count < (readsRows || isParquet ? MAX_PROBED_BATCH_COUNT : 0);
+            count++) {
+          if (source.readNext() == null) {
+            return true;
+          }
+        }
+        filter.tallyColumns();
+        return source instanceof TextRows rows && !rows.isJson();
+      }
+    } catch (SchemaException e) {
+      throw StorageFailures.toTaskFailure(e);
+    } catch (IOException _) {
+      return false; // The file's own task retries or reports it.
+    }
   }
 
   private Optional<SchemaException> findMismatch(
@@ -94,7 +166,8 @@ public final class ColumnCheck {
     }
     var firstByte = new InputSplit.Range(file, 0, 1);
     try (var input = new SplitInput(storage, new InputSplit(List.of(firstByte)), settings);
-        RangeSource<RowBatch> _ = input.openRange(firstByte, projection)) {
+        RangeSource<RowBatch> _ =
+            input.openRange(firstByte, projection, InputFilter.of(RowPredicate.TRUE))) {
       return Optional.empty();
     } catch (SchemaException e) {
       return Optional.of(e);

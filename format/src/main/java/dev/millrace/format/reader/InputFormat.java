@@ -79,6 +79,9 @@ public enum InputFormat {
 
   /** Returns the declared format, else that of the file's suffix. */
   static Optional<InputFormat> findNamedFormat(InputFile file, JobSettings settings) {
+    if (file.tableFile() != null) {
+      return Optional.of(PARQUET);
+    }
     return fromSettings(settings).or(() -> fromFileName(file.path().getName()));
   }
 

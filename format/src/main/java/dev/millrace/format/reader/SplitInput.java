@@ -1,5 +1,6 @@
 package dev.millrace.format.reader;
 
+import dev.millrace.format.filter.InputFilter;
 import dev.millrace.format.parquet.ParquetReader;
 import dev.millrace.format.range.RangeSequence;
 import dev.millrace.format.range.RangeSource;
@@ -21,6 +22,7 @@ import dev.millrace.format.vector.RowBatch;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.ObjectStore;
 import dev.millrace.table.manifest.InputSplit;
+import dev.millrace.table.predicate.RowPredicate;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -61,7 +63,22 @@ public final class SplitInput implements InputSource, AutoCloseable {
 
   @Override
   public @Nullable InputChunk readChunk() {
+    checkNoPredicate(settings);
     return lines.readNext();
+  }
+
+  static RowPredicate parsePredicate(JobSettings settings) {
+    return InputOption.WHERE.findValue(settings).map(RowPredicate::parse).orElse(RowPredicate.TRUE);
+  }
+
+  /** Takes the settings of an input that the job reads as lines. */
+  static void checkNoPredicate(JobSettings settings) {
+    if (InputOption.WHERE.findValue(settings).isPresent()) {
+      throw new TaskFailure(
+          TaskFailure.Kind.INVALID_JOB,
+          "--where needs a typed input, but the job reads %s as lines; map a record in Java, or declare COLUMNS in Python"
+              .formatted(InputOption.findSelectedInput(settings).orElse("its input")));
+    }
   }
 
   @Override
@@ -81,13 +98,14 @@ public final class SplitInput implements InputSource, AutoCloseable {
   public @Nullable RowBatch readBatch(Projection projection) {
     RangeSequence<RowBatch> sequence = batches;
     if (sequence == null) {
+      var filter = new InputFilter(parsePredicate(settings), projection.fields(), settings, tally);
       split.ranges().forEach(range -> checkNotEmptyParquet(range.file()));
       sequence =
           new RangeSequence<>(
               storage,
               split,
               lastCheckExecutor,
-              range -> openRange(range, projection),
+              range -> openRange(range, projection, filter),
               range ->
                   InputFormat.findNamedFormat(range.file(), settings).orElse(null)
                       == InputFormat.PARQUET);
@@ -156,18 +174,20 @@ public final class SplitInput implements InputSource, AutoCloseable {
     return new RangeReader(storage, range, options, tally);
   }
 
-  RangeSource<RowBatch> openRange(InputSplit.Range range, Projection projection)
+  RangeSource<RowBatch> openRange(InputSplit.Range range, Projection projection, InputFilter filter)
       throws IOException {
-    if (range.file().tableFile() != null || InputOption.WHERE.findValue(settings).isPresent()) {
-      throw new TaskFailure(
-          TaskFailure.Kind.INVALID_JOB, "Iceberg input and --where are not supported");
-    }
     InputFormat format = InputFormat.resolveFormat(storage, range.file(), settings);
     if (format == InputFormat.PARQUET) {
-      return ParquetReader.open(storage, range, projection);
+      return ParquetReader.open(storage, range, projection, filter);
     }
-    var options = new TextOptions(format.syntax, projection.fields(), false, settings);
-    return new TextRows(
-        new RangeReader(storage, range, options, tally), range.file().path(), projection);
+    var options =
+        new TextOptions(format.syntax, projection.fields(), filter.getFields(), false, settings);
+    var rows =
+        new TextRows(
+            new RangeReader(storage, range, options, tally), range.file(), projection, filter);
+    if (hasDecimalComma) {
+      rows.enablePredicateDecimalComma();
+    }
+    return rows;
   }
 }

@@ -11,6 +11,9 @@ import java.util.TreeSet;
 
 /** The lines that readers skipped and the columns that they found. One thread updates it. */
 public final class InputTally {
+  /** Follows the name of a column that the predicate reads. */
+  public static final String PREDICATE_COLUMN_SUFFIX = " of --where";
+
   /** Why a line is not a record. */
   public enum SkipReason {
     EMPTY_LINE("empty line"),

@@ -64,7 +64,15 @@ final class LayoutDetector {
         options.syntax() == Syntax.JSON
             || (options.syntax() == null && JSON_START.matcher(firstLine).lookingAt());
     if (isJson && !options.fields().isEmpty()) {
-      return TextLayout.forJson(JsonSample.collectNames(sample, options.fields()));
+      JsonNames names = JsonSample.collectNames(sample, options.fields());
+      if (!options.predicateFields().isEmpty()) {
+        names
+            .presentFields()
+            .put(
+                TextOptions.PREDICATE_RECORD,
+                JsonSample.collectNames(sample, options.predicateFields()));
+      }
+      return TextLayout.forJson(names);
     }
     if (!options.hasHeader()) {
       boolean hasLines = isJson || PlainLines.isTsvOrJson(sample.bytes(), 0, sample.limit());

@@ -101,6 +101,10 @@ public final class RangeReader implements RangeSource<InputChunk> {
     return 0;
   }
 
+  long getRangeLength() {
+    return range.length();
+  }
+
   TextLayout getLayout() {
     return layout;
   }

@@ -19,9 +19,21 @@ import org.jspecify.annotations.Nullable;
  * @param isVerbatim whether the job gets titles and blank rows too
  */
 public record TextOptions(
-    @Nullable Syntax syntax, List<Field> fields, boolean isVerbatim, JobSettings settings) {
+    @Nullable Syntax syntax,
+    List<Field> fields,
+    List<Field> predicateFields,
+    boolean isVerbatim,
+    JobSettings settings) {
+  /** The field below which a layout has the JSON names of the predicate's fields. */
+  static final String PREDICATE_RECORD = "";
+
   private static final Pattern PART_FILE =
       Pattern.compile("/part-\\d{5,}(\\.csv)?(\\.(gz|zst|bz2))?$");
+
+  public TextOptions(
+      @Nullable Syntax syntax, List<Field> fields, boolean isVerbatim, JobSettings settings) {
+    this(syntax, fields, List.of(), isVerbatim, settings);
+  }
 
   /** Returns whether the file, unless it is JSON, has column names. */
   boolean hasHeader() {

@@ -2,7 +2,14 @@ package dev.millrace.format.text;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.millrace.format.filter.ColumnBounds;
+import dev.millrace.format.filter.ColumnType;
+import dev.millrace.format.filter.Condition;
+import dev.millrace.format.filter.Condition.Coverage;
+import dev.millrace.format.filter.InputFilter;
+import dev.millrace.format.filter.RowMask;
 import dev.millrace.format.range.RangeSource;
+import dev.millrace.format.record.FilterCount;
 import dev.millrace.format.record.Syntax;
 import dev.millrace.format.record.TextLayout;
 import dev.millrace.format.record.TextLayout.JsonNames;
@@ -13,25 +20,60 @@ import dev.millrace.format.vector.NullDirectory;
 import dev.millrace.format.vector.Projection;
 import dev.millrace.format.vector.RowBatch;
 import dev.millrace.format.vector.SchemaException;
+import dev.millrace.storage.InputFile;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a range of CSV, TSV or JSON lines as typed rows. It is also its own latest batch. */
 public final class TextRows implements RangeSource<RowBatch>, RowBatch {
   private final RangeReader reader;
   private final LineScanner scanner;
-  private final BatchColumn records;
+  private final InputFilter filter;
+  private final RecordColumn records;
+  private final RecordColumn predicateRecords;
+
+  /** Null if every row is selected. */
+  private final @Nullable Condition condition;
+
+  /** Whether the file's directories exclude all of its rows. */
+  private final boolean isExcluded;
+
+  private int[] selectedRows = {};
+  private int selectedCount;
   private @Nullable LineBlock block;
 
   /** Closes {@code reader}, and throws {@link SchemaException}, if its header lacks a column. */
-  public TextRows(RangeReader reader, StoragePath file, Projection projection) throws IOException {
+  public TextRows(RangeReader reader, InputFile file, Projection projection, InputFilter filter)
+      throws IOException {
     this.reader = reader;
     scanner = new LineScanner(!projection.mayRetainViews());
+    this.filter = filter;
+    TextLayout layout = reader.getLayout();
     try {
-      records = bindFields(file, reader.getLayout(), projection.fields());
+      records = bindFields(file.path(), layout.jsonNames(), projection.fields());
+      predicateRecords =
+          bindFields(
+              file.path(),
+              layout.jsonNames().getNested(TextOptions.PREDICATE_RECORD),
+              filter.getFields());
+      Condition bound =
+          filter.selectsAllRows() || (!isJson() && layout.header() == null)
+              ? null
+              : filter.bindFile(
+                  file,
+                  IntStream.range(0, filter.getFields().size())
+                      .mapToObj(predicateRecords::getChild)
+                      .toList(),
+                  _ -> ColumnType.of(ColumnType.Kind.UNTYPED),
+                  isJson() ? NullDirectory.TEXT : NullDirectory.forCsv(file.path()));
+      Coverage coverage =
+          bound == null ? Coverage.ALL : bound.findCoverage(_ -> ColumnBounds.UNKNOWN);
+      condition = coverage == Coverage.ALL ? null : bound;
+      isExcluded = coverage == Coverage.NONE;
     } catch (SchemaException e) {
       reader.close();
       throw e;
@@ -40,18 +82,50 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
 
   @Override
   public @Nullable RowBatch readNext() throws IOException {
-    while ((block = scanner.readBlock(reader::readNext, reader::recycle)) != null) {
+    while (!isExcluded && (block = scanner.readBlock(reader::readNext, reader::recycle)) != null) {
       block.file.requestedDialect = Dialect.ofLayout(reader.getLayout());
+      selectedCount = block.getLineCount();
+      if (condition != null) {
+        selectRows(condition, block.getLineCount());
+      }
       if (block.getLineCount() > 0) {
         return this;
       }
     }
+    filter.tallyColumns();
     return null;
+  }
+
+  private void selectRows(Condition rowCondition, int rowCount) {
+    var mask = new RowMask();
+    mask.selectRecords(rowCondition, predicateRecords, rowCount);
+    getBlock().throwIfFailed();
+    if (selectedRows.length < rowCount) {
+      selectedRows = new int[2 * rowCount];
+    }
+    selectedCount = mask.copyRows(0, rowCount, selectedRows);
+    records.failures = mask.hasFailures() ? mask : null;
+    filter.addCount(FilterCount.FILTERED_ROWS, rowCount - selectedCount);
+  }
+
+  /** Makes a comma the decimal separator of the numbers that the predicate reads. */
+  public void enablePredicateDecimalComma() {
+    predicateRecords.enableDecimalComma();
+  }
+
+  @Override
+  public int @Nullable [] getSelectedRows() {
+    return condition == null ? null : selectedRows;
+  }
+
+  @Override
+  public int getSelectedCount() {
+    return selectedCount;
   }
 
   @Override
   public long getProcessedBytes() {
-    return reader.getProcessedBytes();
+    return isExcluded ? reader.getRangeLength() : reader.getProcessedBytes();
   }
 
   @Override
@@ -89,14 +163,18 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
     return getBlock().isBlank(row);
   }
 
+  public boolean isJson() {
+    return reader.getLayout().syntax() == Syntax.JSON;
+  }
+
   LineBlock getBlock() {
     return requireNonNull(block);
   }
 
-  private BatchColumn bindFields(StoragePath file, TextLayout layout, List<Field> fields)
+  private RecordColumn bindFields(StoragePath file, JsonNames names, List<Field> fields)
       throws SchemaException {
+    TextLayout layout = reader.getLayout();
     if (layout.syntax() == Syntax.JSON) {
-      JsonNames names = layout.jsonNames();
       List<JsonColumn> columns = new ArrayList<>();
       for (Field field : fields) {
         // DuckDB before 1.5 cannot partition JSON.
@@ -125,6 +203,7 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
 
   private final class RecordColumn extends BatchColumn {
     private final @Nullable JsonMembers jsonMembers;
+    private @Nullable RowMask failures;
 
     RecordColumn(List<? extends BatchColumn> children, @Nullable JsonMembers jsonMembers) {
       super("record", children);
@@ -138,6 +217,9 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
 
     @Override
     public void checkRecord(int row) {
+      if (failures != null) {
+        failures.checkRow(row);
+      }
       if (jsonMembers == null) {
         getBlock().checkCells(row);
       } else {

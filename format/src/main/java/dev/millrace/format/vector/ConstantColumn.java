@@ -3,12 +3,12 @@ package dev.millrace.format.vector;
 import dev.millrace.api.Text;
 import org.jspecify.annotations.Nullable;
 
-/** A column that a file does not store: a partition directory's value, or null. */
-final class ConstantColumn extends TextColumn {
+/** A column that a file does not store: a partition's value, a default, or null. */
+public class ConstantColumn extends TextColumn {
   private final @Nullable Text value;
   private final Presence presence;
 
-  ConstantColumn(String name, @Nullable Text value, Presence presence) {
+  protected ConstantColumn(String name, @Nullable Text value, Presence presence) {
     super(name);
     this.presence = presence;
     this.value = value;

@@ -40,7 +40,7 @@ public final class PathPruner {
    * Returns the escaped value of each column of the directories above {@code file}, by the
    * normalized name. The innermost directory of a column counts.
    */
-  public static Map<String, String> parseDirectories(StoragePath file) {
+  private static Map<String, String> parseDirectories(StoragePath file) {
     Map<String, String> values = new HashMap<>();
     for (String name : file.getParent().toString().split("/", -1)) {
       if (name.contains("=")) {
@@ -62,9 +62,23 @@ public final class PathPruner {
         }
         yield PartitionValues.isNullMarker(escaped)
             ? leaf instanceof IsNull test && !test.isNegated()
-            : mayMatchValue(leaf.inferLiteralTypes(), PartitionValues.unescape(escaped));
+            : (mayMatchValue(leaf.inferLiteralTypes(), PartitionValues.unescape(escaped))
+                || mayMatchAsNumber(leaf, PartitionValues.unescape(escaped)));
       }
     };
+  }
+
+  /** A job that reads the column as a number makes a quoted literal one too. */
+  private static boolean mayMatchAsNumber(Leaf leaf, String value) {
+    return !leaf.literals().isEmpty()
+        && leaf.literals().stream().allMatch(literal -> findNumber(literal).isPresent())
+        && mayMatchValue(
+            leaf.mapLiterals(literal -> new Literal.Numeric(findNumber(literal).orElseThrow())),
+            value);
+  }
+
+  private static Optional<BigDecimal> findNumber(Literal literal) {
+    return literal instanceof Literal.Text text ? text.findNumber() : Optional.empty();
   }
 
   private static boolean mayMatchValue(Leaf leaf, String value) {
@@ -75,8 +89,7 @@ public final class PathPruner {
         yield like.pattern().matches(bytes, 0, bytes.length) != like.isNegated();
       }
       case Comparison comparison ->
-          compare(value, comparison.literal()).map(comparison.operator()::accepts).orElse(true)
-              || comparison.isAmbiguousFor(value);
+          compare(value, comparison.literal()).map(comparison.operator()::accepts).orElse(true);
       case In in ->
           in.isNegated()
               ? in.literals().stream().allMatch(other -> compare(value, other).orElse(1) != 0)

@@ -68,20 +68,7 @@ public sealed interface RowPredicate {
     }
   }
 
-  record Comparison(ColumnPath column, Operator operator, Literal literal) implements Leaf {
-    /** Returns whether an untyped value and a string are ordered otherwise as numbers. */
-    public boolean isAmbiguousFor(String value) {
-      if (!operator.isOrdering() || !(literal instanceof Literal.Text text)) {
-        return false;
-      }
-      return new Literal.Text(value)
-          .findNumber()
-          .flatMap(number -> text.findNumber().map(number::compareTo))
-          .filter(
-              order -> operator.accepts(order) != operator.accepts(value.compareTo(text.value())))
-          .isPresent();
-    }
-  }
+  record Comparison(ColumnPath column, Operator operator, Literal literal) implements Leaf {}
 
   /** The literals are of one class. There are none if NULL has made the condition unsatisfiable. */
   record In(ColumnPath column, List<Literal> literals, boolean isNegated) implements Leaf {}

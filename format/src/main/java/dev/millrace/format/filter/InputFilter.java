@@ -1,0 +1,262 @@
+package dev.millrace.format.filter;
+
+import dev.millrace.format.filter.ColumnType.Kind;
+import dev.millrace.format.record.FilterCount;
+import dev.millrace.format.record.InputTally;
+import dev.millrace.format.record.JobSettings;
+import dev.millrace.format.record.TaskFailure;
+import dev.millrace.format.vector.BatchColumn;
+import dev.millrace.format.vector.BatchColumn.Presence;
+import dev.millrace.format.vector.ColumnNames;
+import dev.millrace.format.vector.ConstantColumn;
+import dev.millrace.format.vector.Field;
+import dev.millrace.format.vector.NullDirectory;
+import dev.millrace.format.vector.SchemaException;
+import dev.millrace.storage.InputFile;
+import dev.millrace.table.predicate.ColumnPath;
+import dev.millrace.table.predicate.Literal;
+import dev.millrace.table.predicate.RowPredicate;
+import dev.millrace.table.predicate.RowPredicate.IsNull;
+import dev.millrace.table.predicate.RowPredicate.Leaf;
+import dev.millrace.table.predicate.RowPredicate.Like;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The predicate of one split's input. It binds to each of the split's files in turn. */
+public final class InputFilter {
+  /** A column that the predicate reads, and the type as which it reads untyped values there. */
+  private record Operand(ColumnPath path, Kind untypedKind) {}
+
+  private final RowPredicate predicate;
+  private final List<Field> jobFields;
+  private final JobSettings settings;
+  private final InputTally tally;
+  private final List<Operand> operands;
+  private final List<Field> fields;
+
+  /** Of the current file, by the index of their operands. */
+  private final List<NestedColumn> columns = new ArrayList<>();
+
+  /** For each operand that had an untyped value, the first error, or empty if any was valid. */
+  private final Map<Operand, Optional<String>> probedErrors = new LinkedHashMap<>();
+
+  public InputFilter(
+      RowPredicate predicate, List<Field> jobFields, JobSettings settings, InputTally tally) {
+    this.predicate = predicate;
+    this.jobFields = jobFields;
+    this.settings = settings;
+    this.tally = tally;
+    operands = predicate.streamLeaves().map(this::createOperand).distinct().toList();
+    fields = operands.stream().map(InputFilter::createField).toList();
+  }
+
+  /** Returns a filter without a job's columns, whose counts nobody reads. */
+  public static InputFilter of(RowPredicate predicate) {
+    return new InputFilter(predicate, List.of(), new JobSettings(Map.of()), new InputTally());
+  }
+
+  public boolean selectsAllRows() {
+    return predicate.equals(RowPredicate.TRUE);
+  }
+
+  /** Returns the fields that a reader binds for the predicate. Names may repeat. */
+  public List<Field> getFields() {
+    return fields;
+  }
+
+  public void addCount(FilterCount kind, long count) {
+    tally.addFilterCount(kind, count);
+  }
+
+  /**
+   * Binds the predicate to a file.
+   *
+   * @param fieldColumns the column of each of {@link #getFields}
+   * @throws SchemaException if a literal does not fit its column
+   */
+  public Condition bindFile(
+      InputFile file,
+      List<BatchColumn> fieldColumns,
+      Function<BatchColumn, ColumnType> types,
+      NullDirectory nullDirectory)
+      throws SchemaException {
+    columns.clear();
+    for (int index = 0; index < operands.size(); index++) {
+      int depth = operands.get(index).path().names().size();
+      columns.add(new NestedColumn(fieldColumns.get(index), depth));
+    }
+    tallyColumns();
+    try {
+      return bindPredicate(predicate, file, types, nullDirectory);
+    } catch (IllegalArgumentException e) {
+      throw new SchemaException(file.path().toString(), String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Records which columns the file has, as far as its rows so far show. Some file must. */
+  public void tallyColumns() {
+    for (int index = 0; index < columns.size(); index++) {
+      Presence presence = columns.get(index).getPresence();
+      if (presence != Presence.UNKNOWN) {
+        String name = operands.get(index).path() + InputTally.PREDICATE_COLUMN_SUFFIX;
+        tally.addColumn(InputTally.qualifyColumnName(name, settings), presence == Presence.PRESENT);
+      }
+    }
+  }
+
+  /** Returns the error of a column in which no value so far had the type of its literals. */
+  public Optional<String> findTypeError() {
+    return probedErrors.values().stream().flatMap(Optional::stream).findFirst();
+  }
+
+  private Condition bindPredicate(
+      RowPredicate node,
+      InputFile file,
+      Function<BatchColumn, ColumnType> types,
+      NullDirectory nullDirectory)
+      throws SchemaException {
+    if (node instanceof Leaf leaf) {
+      return bindLeaf(leaf, file, types, nullDirectory);
+    }
+    List<Condition> conditions = new ArrayList<>();
+    for (RowPredicate operand :
+        node instanceof RowPredicate.And and
+            ? and.operands()
+            : ((RowPredicate.Or) node).operands()) {
+      conditions.add(bindPredicate(operand, file, types, nullDirectory));
+    }
+    return new Condition.Junction(node instanceof RowPredicate.And, conditions);
+  }
+
+  private Condition bindLeaf(
+      Leaf leaf, InputFile file, Function<BatchColumn, ColumnType> types, NullDirectory nulls)
+      throws SchemaException {
+    Operand operand = createOperand(leaf);
+    int index = operands.indexOf(operand);
+    NestedColumn column = columns.get(index);
+    if (column.getLeaf() instanceof ConstantColumn constant && constant.isNull(0)) {
+      return Condition.createConstant(leaf instanceof IsNull test && !test.isNegated());
+    }
+    Condition condition = bindColumn(leaf, operand, column, types.apply(column.getLeaf()));
+    if (!column.isTopLevel()) {
+      return condition;
+    }
+    if (column.getLeaf() instanceof ConstantColumn) {
+      return evaluateConstant(condition).map(Condition::createConstant).orElse(condition);
+    }
+    BatchColumn directory =
+        file.tableFile() == null
+            ? ColumnNames.findDirectoryColumn(file.path(), fields.get(index), nulls).orElse(null)
+            : null;
+    Optional<Boolean> directoryResult =
+        directory == null
+            ? Optional.empty()
+            : evaluateConstant(
+                new LeafBinder(
+                        leaf,
+                        new NestedColumn(directory, 1),
+                        ColumnType.of(Kind.UNTYPED),
+                        operand.untypedKind())
+                    .bindLeaf());
+    return directoryResult.isEmpty()
+        ? condition
+        : new DirectoryCondition(
+            condition,
+            directoryResult.get(),
+            () ->
+                new TaskFailure(
+                    TaskFailure.Kind.INVALID_JOB,
+                    ("Cannot read %s: a row has another %s than the directory above it, by which --where"
+                            + " prunes files; rename the directories, or filter in map")
+                        .formatted(file.path(), leaf.column())));
+  }
+
+  private Condition bindColumn(Leaf leaf, Operand operand, NestedColumn column, ColumnType type) {
+    Condition condition = new LeafBinder(leaf, column, type, operand.untypedKind()).bindLeaf();
+    if (type.kind() != Kind.UNTYPED || !(condition instanceof LeafCondition values)) {
+      return condition;
+    }
+    return new LeafCondition(column) {
+      private boolean hasValidValue;
+
+      @Override
+      boolean testValue(int row) {
+        try {
+          boolean result = values.testValue(row);
+          if (!hasValidValue) {
+            hasValidValue = true;
+            probedErrors.put(operand, Optional.empty());
+          }
+          return result;
+        } catch (IllegalArgumentException e) {
+          probedErrors.putIfAbsent(operand, Optional.ofNullable(e.getMessage()));
+          throw e;
+        }
+      }
+
+      @Override
+      Coverage findValueCoverage(BatchColumn limits, boolean mayHaveNan) {
+        return Coverage.UNKNOWN;
+      }
+    };
+  }
+
+  private static Optional<Boolean> evaluateConstant(Condition condition) {
+    try {
+      return Optional.of(condition.test(0));
+    } catch (IllegalArgumentException _) {
+      return Optional.empty(); // The value is an error only in the rows whose result depends on it.
+    }
+  }
+
+  /** A string, and IS NULL, take the type as which the job reads the column. */
+  private Operand createOperand(Leaf leaf) {
+    Literal literal = leaf.inferLiteralTypes().literals().stream().findFirst().orElse(null);
+    Field.Kind declared = leaf instanceof Like ? null : findDeclaredKind(leaf.column());
+    Kind kind =
+        switch (literal) {
+          case Literal.Numeric _ -> Kind.NUMBER;
+          case Literal.Bool _ -> Kind.BOOLEAN;
+          case Literal.Timestamp _ -> Kind.TIMESTAMP;
+          case null, default ->
+              switch (declared) {
+                case INT, LONG, FLOAT, DOUBLE, DECIMAL -> Kind.NUMBER;
+                case INSTANT, DATE -> Kind.TIMESTAMP;
+                case BOOLEAN -> Kind.BOOLEAN;
+                case TEXT, BYTES -> Kind.STRING;
+                case null, default -> leaf instanceof IsNull ? Kind.UNTYPED : Kind.STRING;
+              };
+        };
+    return new Operand(leaf.column(), kind);
+  }
+
+  private Field.@Nullable Kind findDeclaredKind(ColumnPath path) {
+    Field field = new Field("", Field.Kind.RECORD, false, jobFields);
+    for (String name : path.names()) {
+      List<String> names = field.children().stream().map(Field::name).toList();
+      Optional<String> match = ColumnPath.findMatch(name, names);
+      if (match.isEmpty()) {
+        return null;
+      }
+      field = field.children().get(names.indexOf(match.get()));
+    }
+    return field.kind();
+  }
+
+  private static Field createField(Operand operand) {
+    return NestedColumn.createField(
+        operand.path().names(),
+        switch (operand.untypedKind()) {
+          case NUMBER -> Field.Kind.DECIMAL;
+          case TIMESTAMP -> Field.Kind.INSTANT;
+          case BOOLEAN -> Field.Kind.BOOLEAN;
+          case UNTYPED -> Field.Kind.ANY;
+          default -> Field.Kind.TEXT;
+        });
+  }
+}

@@ -1,0 +1,158 @@
+package dev.millrace.format.filter;
+
+import dev.millrace.format.vector.BatchColumn;
+import dev.millrace.table.predicate.RowPredicate.Operator;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A comparison, or IN, which is EQUAL or NOT_EQUAL with any number of literals.
+ *
+ * @param <T> the values, in their natural order
+ */
+final class OrderCondition<T extends Comparable<? super T>> extends LeafCondition {
+  private static final BigDecimal MIN_LONG = BigDecimal.valueOf(Long.MIN_VALUE);
+  private static final BigDecimal MAX_LONG = BigDecimal.valueOf(Long.MAX_VALUE);
+
+  /** Calls one getter. */
+  interface ValueReader<T> {
+    T readValue(BatchColumn column, int row);
+  }
+
+  private final Operator operator;
+  private final ValueReader<T> reader;
+
+  /** Ascending and distinct. */
+  private final List<T> literals;
+
+  private final ColumnType.@Nullable Units units;
+
+  // With units, an ordering is true from `minUnits` to `maxUnits`; the literals are `literalUnits`.
+  private long minUnits = Long.MIN_VALUE;
+  private long maxUnits = Long.MAX_VALUE;
+  private long[] literalUnits = {};
+
+  OrderCondition(
+      NestedColumn column,
+      Operator operator,
+      List<T> literals,
+      ValueReader<T> reader,
+      ColumnType.@Nullable Units units) {
+    super(column);
+    this.operator = operator;
+    this.reader = reader;
+    this.literals = new ArrayList<>(new TreeSet<>(literals));
+    this.units = units;
+    if (units != null) {
+      convertLiterals(units.size());
+    }
+  }
+
+  @Override
+  boolean testValue(int row) {
+    if (units == null) {
+      return accepts(reader.readValue(column.getLeaf(), row));
+    }
+    long value = units.values().get()[row];
+    return operator.isOrdering()
+        ? (value >= minUnits && value <= maxUnits)
+        : (Arrays.binarySearch(literalUnits, value) >= 0) == (operator == Operator.EQUAL);
+  }
+
+  @Override
+  int retainRows(int[] rows, int count) {
+    if (units == null || !operator.isOrdering() || minUnits > maxUnits) {
+      return super.retainRows(rows, count);
+    }
+    long[] values = units.values().get();
+    BatchColumn leaf = column.getLeaf(); // A stored leaf is null wherever its record is.
+    long min = minUnits;
+    long width = maxUnits - min;
+    int retainedCount = 0;
+    for (int index = 0; index < count; index++) {
+      int row = rows[index];
+      rows[retainedCount] = row;
+      retainedCount +=
+          Long.compareUnsigned(values[row] - min, width) <= 0 && !leaf.isNull(row) ? 1 : 0;
+    }
+    return retainedCount;
+  }
+
+  @Override
+  Coverage findValueCoverage(BatchColumn limits, boolean mayHaveNan) {
+    T min = reader.readValue(limits, 0);
+    T max = reader.readValue(limits, 1);
+    if (min.compareTo(max) > 0 || max.equals(Double.NaN)) {
+      return Coverage.UNKNOWN;
+    }
+    boolean result = accepts(min);
+    // Equality has one result in a range of one value, and in a range without a literal.
+    int position = Collections.binarySearch(literals, min);
+    boolean isUniform =
+        operator.isOrdering()
+            ? result == accepts(max)
+            : min.compareTo(max) == 0
+                || (position < 0 && position == Collections.binarySearch(literals, max));
+    if (!isUniform || (mayHaveNan && min instanceof Double && result != acceptsNan())) {
+      return Coverage.UNKNOWN;
+    }
+    return result ? Coverage.ALL : Coverage.NONE;
+  }
+
+  @SuppressWarnings("unchecked") // The caller has seen that the values are doubles.
+  private boolean acceptsNan() {
+    return accepts((T) Double.valueOf(Double.NaN));
+  }
+
+  private boolean accepts(T value) {
+    return literals.size() == 1
+        ? operator.accepts(value.compareTo(literals.getFirst()))
+        : operator.accepts(Collections.binarySearch(literals, value) >= 0 ? 0 : 1);
+  }
+
+  private void convertLiterals(BigDecimal unit) {
+    if (!operator.isOrdering()) {
+      literalUnits =
+          literals.stream()
+              .map(literal -> toNumber(literal).divideAndRemainder(unit))
+              .filter(parts -> parts[1].signum() == 0 && clamp(parts[0]).compareTo(parts[0]) == 0)
+              .mapToLong(parts -> parts[0].longValueExact())
+              .toArray();
+      return;
+    }
+    BigDecimal floor = toNumber(literals.getFirst()).divide(unit, 0, RoundingMode.FLOOR);
+    BigDecimal ceiling = toNumber(literals.getFirst()).divide(unit, 0, RoundingMode.CEILING);
+    BigDecimal min =
+        switch (operator) {
+          case GREATER -> floor.add(BigDecimal.ONE);
+          case GREATER_OR_EQUAL -> ceiling;
+          default -> MIN_LONG;
+        };
+    BigDecimal max =
+        switch (operator) {
+          case LESS -> ceiling.subtract(BigDecimal.ONE);
+          case LESS_OR_EQUAL -> floor;
+          default -> MAX_LONG;
+        };
+    boolean isEmpty = min.compareTo(max) > 0;
+    minUnits = isEmpty ? 1 : clamp(min).longValueExact();
+    maxUnits = isEmpty ? 0 : clamp(max).longValueExact();
+  }
+
+  private static BigDecimal clamp(BigDecimal number) {
+    return number.max(MIN_LONG).min(MAX_LONG);
+  }
+
+  private static BigDecimal toNumber(Object literal) {
+    return literal instanceof Instant instant
+        ? BigDecimal.valueOf(instant.getEpochSecond()).add(BigDecimal.valueOf(instant.getNano(), 9))
+        : (BigDecimal) literal;
+  }
+}

@@ -1,0 +1,161 @@
+package dev.millrace.format.parquet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.format.reader.ColumnCheck;
+import dev.millrace.format.vector.Field;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What SQL leaves open: bad records, untyped text, directories and refusals. */
+class PredicateRulesTest {
+  private static final List<Field> FIELDS = List.of(Field.of("rowId", Field.Kind.LONG));
+
+  @TempDir Path directory;
+
+  private final FilterFixture fixture = new FilterFixture();
+
+  PredicateRulesTest() throws SQLException {}
+
+  @AfterEach
+  void closeFixture() throws SQLException {
+    fixture.close();
+  }
+
+  @Test
+  void makesABadRecordOnlyWhereTheResultDependsOnTheValue() throws Exception {
+    writeFile("a.csv", "row_id,amount,kind\n1,5,a\n2,x,a\n3,x,b\n4,5\n");
+    fixture.execute(
+        "COPY (FROM VALUES (5, '2027-01-05', 'a'), (6, 'x', 'a'), (7, 'x', 'b') AS t(row_id, day, kind)) TO '%s/b.parquet'"
+            .formatted(directory));
+
+    assertThat(readRows("a.csv", "amount > 1 AND kind = 'a'"))
+        .hasSize(3)
+        .startsWith("1")
+        .anyMatch(row -> row.startsWith("--where: column amount"))
+        .anyMatch(row -> row.contains("field count is 2"));
+    assertThat(readRows("a.csv", "row_id < 4 AND (amount > 1 OR kind >= 'a')"))
+        .startsWith("1", "2", "3");
+    assertThat(readRows("b.parquet", "day = DATE '2027-01-05' AND kind = 'a'"))
+        .hasSize(2)
+        .startsWith("5")
+        .anyMatch(row -> row.startsWith("--where: column day"));
+  }
+
+  @Test
+  void readsDirectoriesAsColumns() throws IOException {
+    writeFile("dt=2027-01-05/hour=05/a.csv", "row_id\n1\n");
+    writeFile("dt=2027-01-05/hour=10/a.json", "{\"row_id\": 2}\n");
+    writeFile("dt=2027-01-06/hour=05/a.parquet", "corrupt");
+    writeFile("dt=Jan 7, 2027/hour=05/a.json", "{\"row_id\": 3}\ncorrupt\n");
+    writeFile("dt=unknown/hour=05/a.csv", "row_id\n4\n");
+    writeFile("dt=__HIVE_DEFAULT_PARTITION__/hour=05/a.csv", "row_id\n5\n");
+
+    assertThat(readRows("", "dt = '2027-01-05'")).containsExactly("1", "2");
+    assertThat(readRows("", "dt = '2027-01-05' AND hour < 6 OR dt IS NULL"))
+        .containsExactly("1", "5");
+    assertThat(readRows("", "dt = '2027-01-04'")).isEmpty();
+  }
+
+  @Test
+  void failsIfARowContradictsItsDirectory() throws IOException {
+    writeFile("dt=2027-01-05/a.csv", "row_id,dt\n1,2027-01-05\n2,2027-01-04\n");
+
+    assertThat(readRows("", "dt < '2027-01-06'")).containsExactly("1", "2");
+    assertThatThrownBy(() -> readRows("", "dt = '2027-01-05'"))
+        .hasMessageContaining("a row has another dt than the directory above it");
+  }
+
+  @Test
+  void comparesAQuotedNumberAsTheJobReadsItsColumn() throws IOException {
+    writeFile("row_id=09/a.csv", "code\n9\n");
+
+    assertThat(
+            fixture.readRows(
+                FilterFixture.pinFiles(directory, "row_id = '9'"),
+                "row_id = '9'",
+                List.of(FIELDS.getFirst(), Field.of("code", Field.Kind.TEXT))))
+        .containsExactly("09 9");
+    assertThat(
+            fixture.readRows(
+                FilterFixture.pinFiles(directory, "TRUE"),
+                "code < '10'",
+                List.of(Field.of("code", Field.Kind.TEXT))))
+        .singleElement()
+        .asString()
+        .contains("another order as texts than as numbers");
+  }
+
+  @Test
+  void takesAColumnThatOnlySomeFilesHaveForNull() throws IOException {
+    writeFile("a.csv", "row_id\n1\n");
+    writeFile("b.json", "{\"row_id\": 2, \"_tier\": 7, \"tier\": 1}\n{\"row_id\": 3}\n");
+
+    checkJob("", "tier IS NULL");
+    assertThat(readRows("", "tier IS NULL")).containsExactly("1", "3");
+    assertThat(readRows("", "tier <> 7")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          a.parquet | nmae = 'x'        | the column nmae of --where
+          a.parquet | geo.zon IS NULL   | the column geo.zon of --where
+          a.csv     | nmae = 'x'        | the column nmae of --where
+          a.json    | nmae = 'x'        | the column nmae of --where
+          a.parquet | name = 5          | compares the string column name with 5
+          a.parquet | row_id = 'x'      | compares the number column row_id with 'x'
+          a.parquet | row_id LIKE '1%'  | compares the number column row_id with a pattern
+          a.parquet | day > 20270105    | compares the timestamp column day with 20270105
+          a.parquet | day = 'yesterday' | compares the timestamp column day with 'yesterday'
+          a.parquet | geo = 1           | compares the nested column geo with 1
+          a.parquet | name.first = 1    | --where reads name as RECORD
+          a.csv     | row_id = 'x'      | compares the number column row_id with 'x'
+          a.csv     | name = 5          | No value in the first rows has the type
+          a.json    | name              | No value in the first rows has the type
+          """)
+  void refusesBeforeTheJobStarts(String name, String predicate, String expectedMessage)
+      throws SQLException {
+    fixture.execute(
+        "COPY (SELECT 1 AS row_id, 'x' AS name, DATE '2027-01-05' AS day, {zone: 1} AS geo) TO '%s'"
+            .formatted(directory.resolve(name)));
+
+    assertThatThrownBy(() -> checkJob(name, predicate)).hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void refusesAJobThatReadsLines() {
+    var check = new ColumnCheck(ParquetFixture.STORAGE, _ -> List.of());
+
+    assertThatThrownBy(() -> check.checkJob(FilterFixture.createSettings("a = 1", List.of())))
+        .hasMessageContaining("--where needs a typed input");
+  }
+
+  private void writeFile(String name, String content) throws IOException {
+    Files.createDirectories(directory.resolve(name).getParent());
+    Files.writeString(directory.resolve(name), content);
+  }
+
+  private void checkJob(String name, String predicate) throws IOException {
+    new ColumnCheck(
+            ParquetFixture.STORAGE, _ -> FilterFixture.pinFiles(directory.resolve(name), predicate))
+        .checkJob(FilterFixture.createSettings(predicate, FIELDS));
+  }
+
+  private List<String> readRows(String name, String predicate) throws IOException {
+    return fixture.readRows(
+        FilterFixture.pinFiles(directory.resolve(name), predicate), predicate, FIELDS);
+  }
+}
