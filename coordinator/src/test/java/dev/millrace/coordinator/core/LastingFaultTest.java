@@ -6,12 +6,14 @@ import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.model.ModelWorker;
 import dev.millrace.coordinator.core.view.JobState;
+import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.VerifyMode;
-import dev.millrace.testsupport.ExpectedFailure;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -103,10 +105,12 @@ class LastingFaultTest {
     submitToSmallDisks(job);
     cluster.runFor(priority == 8 ? 2_500 : 0);
     submitToSmallDisks(second);
-    assertThat(Stream.of(cluster.awaitCommit(job), cluster.awaitCommit(second)))
-        .filteredOn(status -> status.attempts().reruns() == 0)
-        .extracting(status -> status.summary().id())
-        .containsExactly(expectedFirstId);
+    JobStatus first =
+        Collections.min(
+            List.of(cluster.awaitCommit(job), cluster.awaitCommit(second)),
+            Comparator.comparing(status -> status.summary().endEpochMillis()));
+    assertThat(first.summary().id()).isEqualTo(expectedFirstId);
+    assertThat(first.attempts().reruns()).isZero();
   }
 
   @Test
@@ -159,13 +163,13 @@ class LastingFaultTest {
     submitToSmallDisks(job);
     submitToSmallDisks(second);
     cluster.runFor(60_000);
+    assertThat(cluster.getStatus(second).summary().waitingFor()).startsWith("job job to end");
     cluster.workers.forEach(worker -> worker.diskCapacityBytes = 1L << 40);
 
-    assertThat(cluster.awaitCommit(second).attempts().reruns()).isPositive();
+    cluster.awaitCommit(second);
   }
 
   @Test
-  @ExpectedFailure(bug = "suspended-job-waits-for-stalled-job", message = "the second job's state")
   void aSuspendedJobDoesNotWaitForAJobWithoutStorage() {
     ModelJob second = new ModelJob("second", 16, 1);
     submitToSmallDisks(job);
@@ -186,6 +190,19 @@ class LastingFaultTest {
     assertThat(cluster.getStatus(second).summary().state())
         .as("the second job's state")
         .isEqualTo(JobState.COMMITTED);
+  }
+
+  @Test
+  void anOversizedJobYieldsTheDisksAndFailsWithTheSizes() {
+    ModelJob oversized = new ModelJob("oversized", 40, 1);
+    cluster.workers.forEach(worker -> worker.diskCapacityBytes = 0);
+    cluster.runFor(1_000);
+    submitToSmallDisks(oversized);
+    cluster.runFor(20_000);
+    submitToSmallDisks(job);
+
+    assertThat(cluster.awaitCommit(job).summary().elapsedMillis()).isLessThan(30_000);
+    assertThat(cluster.awaitEnd(oversized).summary().failure()).contains("map output needs about");
   }
 
   /** The disks hold 20 map outputs in all. */

@@ -117,6 +117,7 @@ public final class MapTask implements TaskAttempt {
     var timer = new PhaseTimer();
     JobProgram program = definition.program();
     var scratch = new ScratchSpace(context, resources.scratchLimitBytes());
+    scratch.enableOverflow(resources.storage(), definition.stagedFile());
     var spills = new SpillSet(resources.memory(), scratch, definition.encoding());
     StagedFile skipped;
     MapOutputWriter.Summary summary;

@@ -7,18 +7,19 @@ import dev.millrace.shuffle.segment.SegmentIdentity;
 import dev.millrace.shuffle.segment.SegmentSummary;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** A scratch file that holds one segment. It has a descriptor only while it is being merged. */
 final class FileRun implements SortedRun {
+  private final ScratchSpace scratch;
   private final Path path;
   private final SegmentIdentity identity;
   private final SegmentSummary summary;
   private @Nullable InputStream input;
 
-  FileRun(Path path, SegmentIdentity identity, SegmentSummary summary) {
+  FileRun(ScratchSpace scratch, Path path, SegmentIdentity identity, SegmentSummary summary) {
+    this.scratch = scratch;
     this.path = path;
     this.identity = identity;
     this.summary = summary;
@@ -36,7 +37,7 @@ final class FileRun implements SortedRun {
 
   @Override
   public BlockReader openReader(SegmentCodec codec) throws IOException {
-    input = Files.newInputStream(path);
+    input = scratch.openSpill(path);
     return new BlockReader(codec, identity, input, summary.length());
   }
 
@@ -49,7 +50,7 @@ final class FileRun implements SortedRun {
     return summary.length();
   }
 
-  void deleteFile(ScratchSpace scratch) {
+  void deleteFile() {
     try (InputStream _ = input) {
       scratch.deleteFile(path, summary.length());
     } catch (IOException _) {

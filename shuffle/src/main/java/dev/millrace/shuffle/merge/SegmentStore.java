@@ -20,6 +20,8 @@ import dev.millrace.shuffle.segment.SegmentSink;
 import dev.millrace.shuffle.segment.SegmentSummary;
 import dev.millrace.shuffle.segment.ShuffleMembers;
 import dev.millrace.shuffle.segment.ShuffleTotals;
+import dev.millrace.storage.ObjectStore;
+import dev.millrace.storage.StoragePath;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -239,6 +241,11 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     runs.close();
   }
 
+  /** See {@link ScratchSpace#enableOverflow}. */
+  public void enableOverflow(ObjectStore storage, StoragePath prefix) {
+    scratch.enableOverflow(storage, prefix);
+  }
+
   private void waitForCompletion() {
     try {
       completion.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
@@ -347,7 +354,7 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
       SegmentSummary summary =
           BlockReader.copySegment(codec, identity, input, length, output::write);
       output.finish();
-      return new FileRun(path, identity, summary);
+      return new FileRun(scratch, path, identity, summary);
     }
   }
 
@@ -377,7 +384,7 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
         }
       }
       long digest = members.computeSegmentDigest(fingerprint);
-      return new FileRun(path, identity, writer.finishSegment(digest, output::finish));
+      return new FileRun(scratch, path, identity, writer.finishSegment(digest, output::finish));
     } catch (IOException e) {
       throw TaskFailure.forDiskError(e);
     }

@@ -31,7 +31,6 @@ final class SharedRunStore implements AutoCloseable {
   private static final int MAX_QUEUED_BATCH_COUNT = 4;
 
   private final TaskMemory memory;
-  private final ScratchSpace scratch;
   private final long batchBytes;
   private final Queue<SortedRun> queue = new ConcurrentLinkedQueue<>();
   private final Queue<Integer> droppedPartitions = new ConcurrentLinkedQueue<>();
@@ -52,7 +51,6 @@ final class SharedRunStore implements AutoCloseable {
   SharedRunStore(
       TaskMemory memory, ScratchSpace scratch, SegmentEncoding encoding, PartitionRange range) {
     this.memory = memory;
-    this.scratch = scratch;
     batchBytes =
         Math.min(MAX_BATCH_BYTES, memory.getMergeBudgetBytes() / 4 / MAX_QUEUED_BATCH_COUNT);
     long maxTinyBytes = memory.getMergeBudgetBytes() / 4 / range.count();
@@ -147,7 +145,7 @@ final class SharedRunStore implements AutoCloseable {
   void discardRun(SortedRun run) {
     switch (run) {
       case MemoryRun memoryRun -> memoryRun.releasePages(memory);
-      case FileRun fileRun -> fileRun.deleteFile(scratch);
+      case FileRun fileRun -> fileRun.deleteFile();
     }
   }
 

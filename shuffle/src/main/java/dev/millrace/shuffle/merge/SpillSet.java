@@ -128,12 +128,14 @@ public final class SpillSet implements AutoCloseable {
     try (var output = ScratchOutput.createFile(scratch, path, memory)) {
       var writer = new RecordWriter(codec, output::write, SegmentIdentity.SPILL);
       producer.accept(writer);
-      runs.add(new FileRun(path, SegmentIdentity.SPILL, writer.finishSegment(0, output::finish)));
+      runs.add(
+          new FileRun(
+              scratch, path, SegmentIdentity.SPILL, writer.finishSegment(0, output::finish)));
     }
   }
 
   private void deleteRuns(List<FileRun> obsoleteRuns) {
-    obsoleteRuns.forEach(run -> run.deleteFile(scratch));
+    obsoleteRuns.forEach(FileRun::deleteFile);
     obsoleteRuns.clear();
   }
 }

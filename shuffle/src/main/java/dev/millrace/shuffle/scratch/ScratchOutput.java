@@ -2,11 +2,14 @@ package dev.millrace.shuffle.scratch;
 
 import dev.millrace.format.record.TaskFailure;
 import dev.millrace.shuffle.memory.TaskMemory;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StorageOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a new file within an attempt's scratch limit, and reports errors as task failures. The
@@ -18,6 +21,7 @@ public final class ScratchOutput implements AutoCloseable {
   private final FileChannel channel;
   private final WriteBufferPool bufferPool;
   private final ByteBuffer buffer;
+  private @Nullable StorageOutput overflow;
   private long flushedBytes;
   private boolean closed;
 
@@ -60,7 +64,7 @@ public final class ScratchOutput implements AutoCloseable {
     scratch.reserveBytes(0);
   }
 
-  /** Replaces bytes that were written at {@code position} earlier. */
+  /** Replaces bytes that were written at {@code position} earlier, unless it is a spill. */
   public void overwriteBytes(long position, byte[] bytes, int length) {
     int flushedCount = Math.clamp(flushedBytes - position, 0, length);
     if (flushedCount > 0) {
@@ -77,6 +81,11 @@ public final class ScratchOutput implements AutoCloseable {
     flushBuffer();
     try {
       channel.close();
+      if (overflow != null) {
+        overflow.finish();
+      }
+    } catch (StorageException e) {
+      throw scratch.describeOverflowFailure(e);
     } catch (IOException e) {
       throw TaskFailure.forDiskError(e);
     }
@@ -93,7 +102,7 @@ public final class ScratchOutput implements AutoCloseable {
     }
     closed = true;
     bufferPool.releaseBuffer(buffer);
-    try {
+    try (StorageOutput _ = overflow) {
       channel.close();
     } catch (IOException _) {
       // The file is being discarded because of an earlier error.
@@ -104,7 +113,18 @@ public final class ScratchOutput implements AutoCloseable {
   private void flushBuffer() {
     int byteCount = buffer.position();
     scratch.reserveBytes(byteCount);
-    writeFully(buffer.flip(), flushedBytes);
+    try {
+      overflow = overflow != null ? overflow : scratch.openOverflowIfFull(path, byteCount);
+      if (overflow == null) {
+        writeFully(buffer.flip(), flushedBytes);
+      } else {
+        byte[] bytes = new byte[byteCount];
+        buffer.get(0, bytes);
+        overflow.write(bytes);
+      }
+    } catch (StorageException e) {
+      throw scratch.describeOverflowFailure(e);
+    }
     flushedBytes += byteCount;
     buffer.clear();
   }

@@ -2,21 +2,101 @@ package dev.millrace.shuffle.scratch;
 
 import dev.millrace.format.record.TaskContext;
 import dev.millrace.format.record.TaskFailure;
+import dev.millrace.storage.ObjectStore;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StorageOutput;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUnavailableException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
-/** Names an attempt's spill files and limits the total length of its files. Thread-safe. */
+/**
+ * Names an attempt's spill files and limits the total length of its files. A spill that finds the
+ * disk full continues in storage. Thread-safe.
+ */
 public final class ScratchSpace {
+  private static final String SPILL_PREFIX = "spill-";
+
+  /** Spills leave this much of the disk to map outputs and to the worker's own files. */
+  private static final long MIN_FREE_BYTES = 8 << 20;
+
+  private record Overflow(ObjectStore storage, StoragePath file) {}
+
+  private final Map<Path, Overflow> overflowsBySpill = new ConcurrentHashMap<>();
+  private volatile @Nullable Overflow overflowPrefix;
   private final TaskContext context;
   private final long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
+  private final ToLongFunction<Path> freeBytesProbe;
   private int spillCount;
 
   public ScratchSpace(TaskContext context, long limitBytes) {
+    this(context, limitBytes, path -> path.toFile().getUsableSpace());
+  }
+
+  ScratchSpace(TaskContext context, long limitBytes, ToLongFunction<Path> freeBytesProbe) {
+    this.freeBytesProbe = freeBytesProbe;
     this.context = context;
     this.limitBytes = limitBytes;
+  }
+
+  /** Lets spills continue in files whose names start with that of {@code prefix}. */
+  public void enableOverflow(ObjectStore storage, StoragePath prefix) {
+    overflowPrefix = new Overflow(storage, prefix);
+  }
+
+  /** Reads a finished spill. */
+  public InputStream openSpill(Path path) throws IOException {
+    Overflow overflow = overflowsBySpill.get(path);
+    if (overflow == null) {
+      return Files.newInputStream(path);
+    }
+    InputStream remainder;
+    try {
+      remainder = overflow.storage.openFile(overflow.file, 0);
+    } catch (StorageException e) {
+      throw describeOverflowFailure(e);
+    }
+    try {
+      return new SequenceInputStream(Files.newInputStream(path), remainder);
+    } catch (IOException e) {
+      try (remainder) {
+        throw e;
+      }
+    }
+  }
+
+  /** Returns where {@code path} continues, if it is a spill whose disk is full, or else null. */
+  @Nullable StorageOutput openOverflowIfFull(Path path, int byteCount) throws StorageException {
+    Overflow prefix = overflowPrefix;
+    String name = path.getFileName().toString();
+    if (prefix == null
+        || !name.startsWith(SPILL_PREFIX)
+        || freeBytesProbe.applyAsLong(path) >= MIN_FREE_BYTES + byteCount) {
+      return null;
+    }
+    StoragePath file = prefix.file.withPath(prefix.file.path() + "." + name);
+    StorageOutput output = prefix.storage.createFile(file);
+    overflowsBySpill.put(path, new Overflow(prefix.storage, file));
+    return output;
+  }
+
+  TaskFailure describeOverflowFailure(StorageException cause) {
+    return new TaskFailure(
+        cause instanceof StorageUnavailableException
+            ? TaskFailure.Kind.STORAGE_UNAVAILABLE
+            : TaskFailure.Kind.STORAGE_REFUSED,
+        "The worker's disk has no room for %d bytes of spills, and storage failed: %s"
+            .formatted(usedBytes.get(), cause.getMessage()),
+        cause);
   }
 
   /** Returns an unused path in the scratch directory. */
@@ -28,7 +108,7 @@ public final class ScratchSpace {
         throw TaskFailure.forDiskError(e);
       }
     }
-    return context.getScratchDirectory().resolve("spill-" + spillCount++);
+    return context.getScratchDirectory().resolve(SPILL_PREFIX + spillCount++);
   }
 
   /** Deletes a file to which a {@link ScratchOutput} has written {@code length} bytes. */
@@ -36,8 +116,12 @@ public final class ScratchSpace {
     try {
       Files.deleteIfExists(path);
       usedBytes.addAndGet(-length);
+      Overflow overflow = overflowsBySpill.remove(path);
+      if (overflow != null) {
+        overflow.storage.deleteRecursively(overflow.file);
+      }
     } catch (IOException _) {
-      // The file still counts against the limit, and the worker deletes it with its directory.
+      // The file is deleted with the worker's directory, or with the job's directory in storage.
     }
   }
 

@@ -19,7 +19,7 @@ public record SegmentEncoding(SegmentCompression compression, @Nullable SecretKe
     return new SegmentEncoding(SegmentCompression.ZSTD, new SecretKeySpec(jobKey, "AES"));
   }
 
-  /** Returns the encoding of spills and received segments, which never leave their machine. */
+  /** Returns the encoding of spills and received segments, which cross no shuffle connection. */
   public SegmentEncoding forSpills() {
     return new SegmentEncoding(
         compression == SegmentCompression.ZSTD ? SegmentCompression.LZ4 : compression, null);

@@ -140,8 +140,6 @@ final class RunningGroup implements PartitionFetcher.Listener {
       JobProgram program, TaskResources resources, ConnectionPool connections) {
     DefineJob definition = job.definition;
     AttemptId id = current.getId();
-    String stagedFileName =
-        AttemptNames.formatName(id) + "-repeated".repeat(command.getRepetitionCount());
     var taskDefinition =
         new TaskDefinition(
             program,
@@ -149,7 +147,7 @@ final class RunningGroup implements PartitionFetcher.Listener {
             job.keys.getEncoding(),
             id.getTaskIndex(),
             definition.getReducerCount(),
-            StoragePath.parse(definition.getAttemptDirectoryUri()).resolve(stagedFileName),
+            getStagedFile(id),
             command.getStart().getVerifiesPrefix()
                 && !command.getMinimizesMemory()
                 && id.equals(command.getStart().getAttempt()));
@@ -207,6 +205,11 @@ final class RunningGroup implements PartitionFetcher.Listener {
         .toList();
   }
 
+  private StoragePath getStagedFile(AttemptId id) {
+    return StoragePath.parse(job.definition.getAttemptDirectoryUri())
+        .resolve(AttemptNames.formatName(id) + "-repeated".repeat(command.getRepetitionCount()));
+  }
+
   private SharedFetch startFetch(TaskResources resources, ConnectionPool connections) {
     PartitionRange range = computeRange(members);
     var segments =
@@ -218,6 +221,7 @@ final class RunningGroup implements PartitionFetcher.Listener {
             range,
             job.definition.getMapCount(),
             MapFingerprint::computeTerm);
+    segments.enableOverflow(resources.storage(), getStagedFile(current.getId()));
     var fetcher = new PartitionFetcher(range, job.locations, connections, job.keys, segments, this);
     var started = new SharedFetch(segments, fetcher);
     fetch = started;

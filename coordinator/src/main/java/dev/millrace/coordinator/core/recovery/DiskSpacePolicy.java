@@ -8,38 +8,48 @@ import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.shuffle.OutputHolder;
+import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
-import java.util.Collections;
+import dev.millrace.protocol.config.ByteSizes;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Makes room for a job whose attempts keep failing on disks that map outputs have filled. No job
- * might otherwise end and free them. It first deletes all copies. It then suspends the jobs that
- * rank behind, the last one first, and deletes their outputs.
+ * Reserves the workers' disk space for the map output of each job, in order of precedence. A job
+ * whose output does not fit beside those before it starts no attempt. It keeps what it has, until
+ * one of those fails for lack of space. A job that cannot finish now comes last.
  */
 public final class DiskSpacePolicy {
-  /** How long a job has only worker faults before each such step. */
+  /** How long a job has only worker faults before each deletion of other jobs' files. */
   private static final long STEP_DELAY_MILLIS = 5_000;
 
-  private static final Comparator<Job> PRECEDENCE =
-      Comparator.<Job>comparingInt(job -> -job.getLedger().getPriority())
-          .thenComparingLong(Job::getSequence);
+  private final class Reservation {
+    /** Run while the job's attempts have only worker faults, and only lack storage. */
+    private final Stopwatch faults = new Stopwatch(clock);
 
-  /** The free space beyond which something other than map outputs must have filled the disks. */
-  private static final class ResumptionThreshold {
-    private long freeBytes;
+    private final Stopwatch storageOutage = new Stopwatch(clock);
+
+    /** What its faults have shown the job to need beyond its estimate. */
+    private long extraBytes;
+
+    /** Workers may return, and other programs may free what they have filled. */
+    private long peakCapacityBytes;
   }
-
-  private static final Attachable.Key<ResumptionThreshold> THRESHOLD =
-      new Attachable.Key<>(ResumptionThreshold::new);
 
   private final Outbox outbox;
   private final Cluster cluster;
   private final TaskGraph graph;
   private final MapOutputTracker catalog;
-  private final Attachable.Key<Stopwatch> faultDurationKey;
+  private final LogicalClock clock;
+  private final Attachable.Key<Reservation> reservationKey = new Attachable.Key<>(Reservation::new);
+
+  /** Until then, the workers' reports may not show the space that the last deletion has freed. */
+  private long nextStepMillis;
 
   public DiskSpacePolicy(
       Outbox outbox,
@@ -51,77 +61,143 @@ public final class DiskSpacePolicy {
     this.cluster = cluster;
     this.graph = graph;
     this.catalog = catalog;
-    faultDurationKey = new Attachable.Key<>(() -> new Stopwatch(clock));
+    this.clock = clock;
   }
 
   public void onSuccess(Job job) {
-    job.getAttachment(faultDurationKey).setRunning(false);
+    job.getAttachment(reservationKey).faults.setRunning(false);
   }
 
   public void onWorkerFault(Job job) {
-    Stopwatch faultDuration = job.getAttachment(faultDurationKey);
-    faultDuration.setRunning(true);
-    if (!job.isRemoved() && faultDuration.getElapsedMillis() >= STEP_DELAY_MILLIS) {
-      faultDuration.restart();
-      reclaimSpace(job);
+    Reservation reservation = job.getAttachment(reservationKey);
+    reservation.faults.setRunning(true);
+    if (job.isRemoved()
+        || reservation.faults.getElapsedMillis() < STEP_DELAY_MILLIS
+        || clock.getActiveMillis() < nextStepMillis) {
+      return;
     }
+    if (tryReclaimSpace(job)) {
+      nextStepMillis = clock.getActiveMillis() + STEP_DELAY_MILLIS;
+    } else if (estimateOutputBytes(job) > reservation.peakCapacityBytes
+        && reservation.faults.getElapsedMillis() > Cluster.RESTART_TIMEOUT_MILLIS) {
+      job.getListener()
+          .onFailure(
+              "The map output needs about %s, but the workers' disks have room for %s. Add workers or disks, or emit less"
+                  .formatted(
+                      ByteSizes.formatBytes(estimateOutputBytes(job)),
+                      ByteSizes.formatBytes(reservation.peakCapacityBytes)));
+    }
+  }
+
+  /** Suspends the jobs for which no space is left, and resumes the others. */
+  public void updateReservations() {
+    if (clock.getActiveMillis() < nextStepMillis) {
+      return;
+    }
+    long capacityBytes = sumCapacityBytes();
+    long remainingBytes = capacityBytes;
+    Job first = null;
+    for (Job job : sortJobs(capacityBytes)) {
+      long neededBytes = estimateOutputBytes(job);
+      long heldBytes = estimateHeldBytes(job);
+      // An estimate may be wrong, so an oversized job runs until it has filled the unreserved
+      // space.
+      boolean fits =
+          first == null
+              || neededBytes == heldBytes
+              || (neededBytes > capacityBytes ? heldBytes + 1 : neededBytes) <= remainingBytes;
+      setSuspendingJob(job, fits ? null : first);
+      remainingBytes -=
+          fits ? neededBytes + job.getAttachment(reservationKey).extraBytes : heldBytes;
+      first = first == null && neededBytes > 0 ? job : first;
+    }
+  }
+
+  private void setSuspendingJob(Job job, @Nullable Job other) {
+    if (!Objects.equals(job.getSuspendingJob(), other)) {
+      if (other != null) {
+        outbox.logWarning(
+            "Job %s needs the workers' disk space, so job %s is suspended"
+                .formatted(other.getLedger().getId(), job.getLedger().getId()));
+      }
+      graph.setSuspendingJob(job, other);
+    }
+  }
+
+  /** Lists the jobs that have a shuffle, in order of precedence. */
+  private List<Job> sortJobs(long capacityBytes) {
+    List<Job> jobs = new ArrayList<>(graph.listJobs());
+    jobs.removeIf(job -> !job.getMaps().feedsReducers());
+    for (Job job : jobs) {
+      Reservation reservation = job.getAttachment(reservationKey);
+      reservation.storageOutage.setRunning(job.isStorageUnavailable());
+      reservation.peakCapacityBytes = Math.max(reservation.peakCapacityBytes, capacityBytes);
+    }
+    jobs.sort(
+        Comparator.comparing((Job job) -> !canFinish(job, capacityBytes))
+            .thenComparingInt(job -> -job.getLedger().getPriority())
+            .thenComparingLong(Job::getSequence));
+    return jobs;
+  }
+
+  private boolean canFinish(Job job, long capacityBytes) {
+    return estimateOutputBytes(job) <= capacityBytes
+        && job.getAttachment(reservationKey).storageOutage.getElapsedMillis()
+            < Cluster.RESTART_TIMEOUT_MILLIS;
   }
 
   /**
-   * Ends the suspension of {@code job} if the other job has ended or no longer precedes it, or if
-   * ample space has become free.
+   * Deletes all copies, or else the outputs of the last job that follows {@code job}. The faults
+   * have another cause unless those files could at least double the free space.
    */
-  public void checkSuspension(Job job) {
-    Job other = job.getSuspendingJob();
-    if (other != null && (other.isRemoved() || PRECEDENCE.compare(job, other) < 0)) {
-      graph.setSuspendingJob(job, null);
-    } else if (other != null && sumFreeBytes(other) > job.getAttachment(THRESHOLD).freeBytes) {
-      // If that proves too little, the next suspension does not end in the same way.
-      job.getAttachment(THRESHOLD).freeBytes = 2 * sumFreeBytes(other);
-      graph.setSuspendingJob(job, null);
-    }
-  }
-
-  /** The faults have another cause unless that could at least double the cluster's free space. */
-  private void reclaimSpace(Job job) {
-    List<Job> jobs = graph.listJobs();
+  private boolean tryReclaimSpace(Job job) {
+    List<Job> jobs = sortJobs(sumCapacityBytes());
     List<Job> laterJobs =
-        jobs.stream()
-            .filter(other -> PRECEDENCE.compare(job, other) < 0 && sumOutputBytes(other) > 0)
+        jobs.subList(jobs.indexOf(job) + 1, jobs.size()).stream()
+            .filter(other -> estimateHeldBytes(other) > 0)
             .toList();
     long copiedBytes = jobs.stream().mapToLong(catalog::sumCopiedBytes).sum();
-    long freeBytes = sumFreeBytes(job);
-    if (copiedBytes + laterJobs.stream().mapToLong(this::sumOutputBytes).sum() <= freeBytes) {
-      return;
+    long freeBytes = sumFreeBytes(job::canUseWorker);
+    if (!jobs.contains(job)
+        || copiedBytes + laterJobs.stream().mapToLong(this::estimateHeldBytes).sum() <= freeBytes) {
+      return false;
     }
     jobs.forEach(catalog::stopCopying);
     if (copiedBytes == 0) {
-      suspendJob(Collections.max(laterJobs, PRECEDENCE), job);
+      Job victim = laterJobs.getLast();
+      String message = "Job " + job.getLedger().getId() + " needs the workers' disk space";
+      job.getAttachment(reservationKey).extraBytes += estimateHeldBytes(victim) + freeBytes;
+      setSuspendingJob(victim, job);
+      victim.getAttachment(reservationKey).faults.setRunning(false);
+      graph.cancelAllAttempts(victim, message);
+      for (OutputHolder holder : catalog.listHolders(victim)) {
+        holder.listOutputs().forEach(output -> catalog.loseOutput(output, message));
+      }
     }
+    return true;
   }
 
-  private void suspendJob(Job victim, Job job) {
-    String message = "Job " + job.getLedger().getId() + " needs the workers' disk space";
-    outbox.logWarning(message + ", so job " + victim.getLedger().getId() + " is suspended");
-    long capacityBytes =
-        sumFreeBytes(job) + graph.listJobs().stream().mapToLong(this::sumOutputBytes).sum();
-    ResumptionThreshold threshold = victim.getAttachment(THRESHOLD);
-    threshold.freeBytes = Math.max(threshold.freeBytes, 2 * capacityBytes);
-    graph.setSuspendingJob(victim, job);
-    graph.cancelAllAttempts(victim, message);
-    for (OutputHolder holder : catalog.listHolders(victim)) {
-      holder.listOutputs().forEach(output -> catalog.loseOutput(output, message));
-    }
+  private long sumCapacityBytes() {
+    return sumFreeBytes(worker -> !worker.isDraining())
+        + graph.listJobs().stream().mapToLong(this::estimateHeldBytes).sum();
   }
 
-  private long sumFreeBytes(Job job) {
-    return cluster.getWorkers().stream()
-        .filter(job::canUseWorker)
-        .mapToLong(Worker::getFreeDiskBytes)
-        .sum();
+  private long sumFreeBytes(Predicate<Worker> selector) {
+    return cluster.getWorkers().stream().filter(selector).mapToLong(Worker::getFreeDiskBytes).sum();
   }
 
-  private long sumOutputBytes(Job job) {
-    return catalog.listHolders(job).stream().mapToLong(OutputHolder::getStoredBytes).sum();
+  /** Extrapolates from the finished maps, so it is 0 before the first one. */
+  private static long estimateOutputBytes(Job job) {
+    JobLedger ledger = job.getLedger();
+    return (long)
+        ((double) ledger.getStoredShuffleBytes()
+            * job.getMaps().getTaskCount()
+            / Math.max(1, job.getMaps().getWinners().getWinnerCount()));
+  }
+
+  private long estimateHeldBytes(Job job) {
+    double fraction =
+        (double) job.getAvailableOutputCount() / Math.max(1, job.getMaps().getTaskCount());
+    return (long) (fraction * (double) estimateOutputBytes(job));
   }
 }

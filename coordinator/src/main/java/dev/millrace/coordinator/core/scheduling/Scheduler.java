@@ -349,6 +349,7 @@ public final class Scheduler {
     gate.reviewWork();
     backups.checkSilentWorkers();
     slowSources.checkSources(estimator.getBackloggedSources());
+    diskSpace.updateReservations();
     queue.refreshTimedRanks();
     ends.sampleSharesIfDue();
     for (Job job : graph.listJobs()) {
@@ -356,7 +357,6 @@ public final class Scheduler {
       job.runIsolated(() -> unusableWorkers.checkPathsShared(job));
       job.runIsolated(() -> unusableWorkers.checkTaskMemory(job));
       job.runIsolated(() -> retries.checkOtherWorkerWait(job));
-      job.runIsolated(() -> diskSpace.checkSuspension(job));
       job.runIsolated(() -> queue.checkDeadline(job, ends));
       job.runIsolated(() -> times.logTimesIfDue(job));
       if (hasNewWorkers) {
