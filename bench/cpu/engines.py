@@ -119,8 +119,9 @@ class Comet:
         query = workload.query.format(
             events="json_events" if workload.input_name == "json" else f"parquet.`{self.data / workload.input_name}`",
             clicks=f"parquet.`{self.data}/clicks`",
-            hour_key="unix_micros(event_time) - unix_micros(event_time) % 3600000000",
-            hour_start="timestamp_micros(hour_key) hour_start",
+            # unix_micros is not native, and date_trunc is 10% slower.
+            hour_key="CAST(event_time AS LONG) - CAST(event_time AS LONG) % 3600",
+            hour_start="CAST(hour_key AS TIMESTAMP) hour_start",
             event_date="CAST(event_time AS DATE) event_date",
             join_hint="/*+ SHUFFLE_HASH(c) */",
         )
