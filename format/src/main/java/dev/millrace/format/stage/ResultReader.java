@@ -40,7 +40,8 @@ public final class ResultReader implements RangeSource<ResultBlock> {
   private final InputStream input;
   private int blockIndex;
   private byte[] frame = {};
-  private byte[] content = {};
+  private byte[] block = {};
+  private byte[] decodedDeltas = {};
   private int[] recordOffsets = {};
 
   public ResultReader(ObjectStore storage, InputSplit.Range range) throws IOException {
@@ -89,15 +90,17 @@ public final class ResultReader implements RangeSource<ResultBlock> {
     }
     input.readNBytes(frame, 0, frameLength);
     int blockLength = decompressFrame(frameLength);
-    ByteBuffer block = ByteBuffer.wrap(content, 0, blockLength);
-    int recordCount = block.getInt(blockLength - Integer.BYTES);
-    block.position(block.getInt(blockLength - 2 * Integer.BYTES));
+    ByteBuffer trailer =
+        ByteBuffer.wrap(block).position(blockLength - ResultWriter.BLOCK_TRAILER_BYTES);
+    int contentLength = trailer.getInt();
+    int recordCount = trailer.getInt();
     if (recordOffsets.length <= 2 * recordCount) {
       recordOffsets = new int[2 * recordCount + recordCount / 4 + 1];
     }
-    for (int index = 0; index < 2 * recordCount; index++) {
-      recordOffsets[index + 1] = recordOffsets[index] + readVarint(block);
-    }
+    byte[] content =
+        trailer.get() == 0
+            ? readLengths(contentLength, recordCount)
+            : decodeDeltas(contentLength, recordCount);
     return new ResultBlock(content, recordOffsets, recordCount, fileOffset);
   }
 
@@ -111,17 +114,36 @@ public final class ResultReader implements RangeSource<ResultBlock> {
     input.close();
   }
 
-  /** Fills {@link #content} and returns its length. The frame's checksum covers all of it. */
+  private byte[] readLengths(int contentLength, int recordCount) {
+    ByteBuffer lengths = ByteBuffer.wrap(block).position(contentLength);
+    for (int index = 0; index < 2 * recordCount; index++) {
+      recordOffsets[index + 1] = recordOffsets[index] + readVarint(lengths);
+    }
+    return block;
+  }
+
+  private byte[] decodeDeltas(int contentLength, int recordCount) {
+    if (decodedDeltas.length < contentLength + RecordBatch.PADDING_BYTES) {
+      decodedDeltas = new byte[contentLength + contentLength / 8 + RecordBatch.PADDING_BYTES];
+    }
+    var codec = new DeltaCodec(decodedDeltas, recordOffsets, block);
+    for (int index = 0, position = 0; index < recordCount; index++) {
+      position = codec.decodeRecord(index, position);
+    }
+    return decodedDeltas;
+  }
+
+  /** Fills {@link #block} and returns its length. The frame's checksum covers all of it. */
   private int decompressFrame(int frameLength) throws StorageException {
     long blockLength = Zstd.getFrameContentSize(frame, 0, frameLength);
-    if (blockLength < 2 * Integer.BYTES || blockLength > MAX_BLOCK_BYTES) {
+    if (blockLength < ResultWriter.BLOCK_TRAILER_BYTES || blockLength > MAX_BLOCK_BYTES) {
       throw createDamageError("a block has an invalid header");
     }
-    if (content.length < blockLength + RecordBatch.PADDING_BYTES) {
-      content = new byte[(int) (blockLength + blockLength / 8) + RecordBatch.PADDING_BYTES];
+    if (block.length < blockLength + RecordBatch.PADDING_BYTES) {
+      block = new byte[(int) (blockLength + blockLength / 8) + RecordBatch.PADDING_BYTES];
     }
     try (var decompressor = new ZstdDecompressCtx()) {
-      return decompressor.decompressByteArray(content, 0, (int) blockLength, frame, 0, frameLength);
+      return decompressor.decompressByteArray(block, 0, (int) blockLength, frame, 0, frameLength);
     } catch (ZstdException e) {
       throw createDamageError(String.valueOf(e.getMessage()));
     }
@@ -133,7 +155,7 @@ public final class ResultReader implements RangeSource<ResultBlock> {
     ByteBuffer tail = readTail((int) Math.min(fileLength, TAIL_BYTES));
     if (fileLength < ResultWriter.TRAILER_BYTES
         || tail.getInt(tail.limit() - Integer.BYTES) != ResultWriter.MAGIC) {
-      throw createDamageError("it does not end with the magic number of version 1");
+      throw createDamageError("it does not end with the magic number of version 2");
     }
     int blockCount = tail.getInt(tail.limit() - ResultWriter.TRAILER_BYTES);
     long footerLength = (long) blockCount * Long.BYTES + ResultWriter.TRAILER_BYTES;

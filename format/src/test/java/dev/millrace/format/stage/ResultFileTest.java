@@ -46,6 +46,23 @@ class ResultFileTest {
     }
   }
 
+  /** Records change in a few bytes or in length, except in a stretch that is random. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7, 16, 29, 700, 300_000})
+  void readsRecordsThatResembleTheirPredecessors(int maxLength) throws IOException {
+    List<Map.Entry<String, String>> records = new ArrayList<>();
+    var text = new StringBuilder(generateText(maxLength + 1));
+    for (int index = 0; index < 1_500_000 / (maxLength + 8); index++) {
+      text.setCharAt(random.nextInt(text.length()), (char) random.nextInt(256));
+      int length = random.nextInt(10) == 0 ? random.nextInt(text.length()) : maxLength;
+      int keyLength = random.nextInt(Math.min(3, length + 1));
+      records.add(Map.entry(text.substring(0, keyLength), text.substring(keyLength, length)));
+    }
+    records.addAll(records.size() / 2, generateRecords(500));
+
+    assertThat(readRecords(writeRecords(records, 100), 50_000)).isEqualTo(records);
+  }
+
   @Test
   void damageIsReportedOrHarmless() throws IOException {
     List<Map.Entry<String, String>> records = generateRecords(12_000);
