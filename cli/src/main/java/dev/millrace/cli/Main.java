@@ -19,6 +19,7 @@ import dev.millrace.cli.node.CoordinatorCommand;
 import dev.millrace.cli.node.KeysCommand;
 import dev.millrace.cli.node.WorkerCommand;
 import dev.millrace.cli.prepare.PrepareCommand;
+import dev.millrace.cli.run.ExplainCommand;
 import dev.millrace.cli.run.RunCommand;
 import dev.millrace.cli.streaming.StreamingCommand;
 import dev.millrace.cli.support.Distribution;
@@ -90,6 +91,7 @@ public final class Main {
     return List.of(
         DemoCommand.class,
         RunCommand.class,
+        ExplainCommand.class,
         StreamingCommand.class,
         JobsCommand.class,
         StatusCommand.class,

@@ -99,7 +99,8 @@ final class CommittingRun {
             LocalResult.State.COMMITTED,
             layout.outputDirectory().toString(),
             null);
-    return new LocalResult(summary, outcome.totals(), outcome.counters(), badRecordsUri, null);
+    return new LocalResult(
+        summary, job.addPrunedFiles(outcome.totals()), outcome.counters(), badRecordsUri, null);
   }
 
   private void commitOrAbort(String digest, int umask) throws StorageException {

@@ -14,8 +14,11 @@ import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.routing.RoutingStorage;
 import dev.millrace.table.TableScan;
 import dev.millrace.table.catalog.TableUri;
+import dev.millrace.table.manifest.InputManifest;
 import dev.millrace.table.manifest.ListingScope;
 import dev.millrace.table.pipeline.PipelineGraph;
+import dev.millrace.table.predicate.InputPredicates;
+import dev.millrace.table.predicate.RowPredicate;
 import dev.millrace.table.routing.TableScans;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -70,9 +73,16 @@ record InputPreflight(JobDefinition job, Predicate<StoragePath> pathFilter) {
             .toList();
 
     try {
-      return selectedUris.isEmpty()
-          ? List.of()
-          : scan.pinInputs(selectedUris, /* allowEmpty= */ true, new ListingScope()).files();
+      if (selectedUris.isEmpty()) {
+        return List.of();
+      }
+      RowPredicate predicate = InputPredicates.getPredicate(job.program().settings(), inputName);
+      InputManifest manifest =
+          scan.pinInputs(selectedUris, /* allowEmpty= */ true, predicate, new ListingScope());
+      // If no task reads a file, only this check can find a misspelled column.
+      return manifest.files().isEmpty() && manifest.prunedFileCount() > 0
+          ? List.of(scan.pinInputs(selectedUris, true, new ListingScope()).files().getLast())
+          : manifest.files();
     } catch (StorageException | IllegalArgumentException _) {
       return List.of(); // Planning lists them again, perhaps on a machine that sees them.
     }

@@ -3,6 +3,7 @@ package dev.millrace.cli.sequential;
 import static dev.millrace.cli.support.Formats.formatCount;
 
 import dev.millrace.cli.submit.JobDefinition;
+import dev.millrace.cli.submit.JobFormatter;
 import dev.millrace.runtime.sequential.SequentialRunner;
 import dev.millrace.runtime.sequential.SequentialRunner.Totals;
 import java.util.List;
@@ -57,6 +58,8 @@ public record LocalResult(
     totals
         .skippedLines()
         .forEach((reason, count) -> text.append("\n  skipped ").append(formatCount(count, reason)));
+    JobFormatter.formatFilterCounts(totals.filterCounts())
+        .forEach(phrase -> text.append("\n  excluded ").append(phrase));
     counters.forEach(
         (name, value) ->
             text.append("\n  counter ").append(name).append(" = ").append(formatCount(value)));

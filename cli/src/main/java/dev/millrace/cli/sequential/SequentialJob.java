@@ -72,6 +72,7 @@ final class SequentialJob implements SequentialPipeline.Environment, AutoCloseab
   final JobSettings settings;
   private final TemporaryDirectory directory;
   private final List<JobProgram> hostedPrograms = new ArrayList<>();
+  private final Map<String, InputManifest> manifestsByName = new TreeMap<>();
   private @Nullable JobProgram program;
   private @Nullable Duration taskTimeout;
 
@@ -113,6 +114,26 @@ final class SequentialJob implements SequentialPipeline.Environment, AutoCloseab
    */
   void setTaskTimeout(Duration timeout) {
     taskTimeout = timeout;
+  }
+
+  /** Adds the files that planning pruned, once for each stage that reads their input. */
+  SequentialRunner.Totals addPrunedFiles(SequentialRunner.Totals totals) throws StorageException {
+    List<String> names =
+        PipelineGraph.fromSettings(settings.values())
+            .map(
+                graph ->
+                    graph.stages().stream()
+                        .flatMap(stage -> stage.sources().stream())
+                        .filter(source -> !source.isStage())
+                        .map(PipelineGraph.Source::name)
+                        .toList())
+            .orElse(List.of(PipelineGraph.DEFAULT_INPUT));
+    for (String name : names) {
+      totals =
+          totals.addTotals(
+              new SequentialRunner.Totals(0, 0, 0, Map.of(), getManifest(name).getFilterCounts()));
+    }
+    return totals;
   }
 
   int getReducerCount() {
@@ -213,10 +234,20 @@ final class SequentialJob implements SequentialPipeline.Environment, AutoCloseab
 
   @Override
   public List<InputFile> pinInput(String name) throws StorageException {
-    return pinInputs(
-            PipelineGraph.selectInputUris(settings.values(), name, definition.inputUris()),
-            InputPredicates.getPredicate(settings.values(), name))
-        .files();
+    return getManifest(name).files();
+  }
+
+  /** Pins a pipeline's input on its first use. */
+  InputManifest getManifest(String inputName) throws StorageException {
+    InputManifest pinned = isPipeline() ? manifestsByName.get(inputName) : manifest;
+    if (pinned == null) {
+      pinned =
+          pinInputs(
+              PipelineGraph.selectInputUris(settings.values(), inputName, definition.inputUris()),
+              InputPredicates.getPredicate(settings.values(), inputName));
+      manifestsByName.put(inputName, pinned);
+    }
+    return pinned;
   }
 
   @Override

@@ -1,6 +1,8 @@
 package dev.millrace.format.parquet;
 
 import dev.millrace.format.filter.ColumnType;
+import dev.millrace.format.filter.Condition;
+import dev.millrace.format.filter.InputFilter;
 import dev.millrace.format.parquet.GroupColumn.Shape;
 import dev.millrace.format.text.JsonColumn;
 import dev.millrace.format.vector.BatchColumn;
@@ -72,6 +74,11 @@ final class ColumnBinder {
   /** Returns the columns of top-level {@code fields}. */
   List<BatchColumn> bindFields(List<Field> fields) throws SchemaException {
     return bindMembers(fields, file.schema);
+  }
+
+  Condition bindPredicate(InputFilter filter) throws SchemaException {
+    return filter.bindFile(
+        file.input, bindFields(filter.getFields()), this::getType, file.nullDirectory);
   }
 
   /** Returns the readers of the bound leaves, in the schema's order. */

@@ -61,9 +61,7 @@ final class RowSelection {
   /** Decodes the predicate's columns only where their statistics leave the result open. */
   void applyPredicate(int bufferBytes) throws IOException {
     var binder = ColumnBinder.forPredicate(file);
-    Condition condition =
-        filter.bindFile(
-            file.input, binder.bindFields(filter.getFields()), binder::getType, file.nullDirectory);
+    Condition condition = binder.bindPredicate(filter);
     var statistics = new ColumnStatistics(binder);
     Map<Group, BitSet> openRows = new IdentityHashMap<>();
     long prunedCount = 0;

@@ -40,17 +40,24 @@ import org.jspecify.annotations.Nullable;
 public final class SequentialRunner implements Closeable {
   /** Record counts. */
   public record Totals(
-      long inputRecords, long outputRecords, long badRecords, Map<String, Long> skippedLines) {
-    public static final Totals ZERO = new Totals(0, 0, 0, Map.of());
+      long inputRecords,
+      long outputRecords,
+      long badRecords,
+      Map<String, Long> skippedLines,
+      Map<String, Long> filterCounts) {
+    public static final Totals ZERO = new Totals(0, 0, 0, Map.of(), Map.of());
 
-    Totals addTotals(Totals other) {
+    public Totals addTotals(Totals other) {
       Map<String, Long> lineCounts = new TreeMap<>(skippedLines);
       other.skippedLines.forEach((reason, count) -> lineCounts.merge(reason, count, Long::sum));
+      Map<String, Long> excludedCounts = new TreeMap<>(filterCounts);
+      other.filterCounts.forEach((key, count) -> excludedCounts.merge(key, count, Long::sum));
       return new Totals(
           inputRecords + other.inputRecords,
           outputRecords + other.outputRecords,
           badRecords + other.badRecords,
-          lineCounts);
+          lineCounts,
+          excludedCounts);
     }
   }
 
@@ -142,7 +149,11 @@ public final class SequentialRunner implements Closeable {
 
   public Totals getTotals() {
     return new Totals(
-        inputRecordCount, outputRecordCount, badRecordCount, inputTally.getSkippedLines());
+        inputRecordCount,
+        outputRecordCount,
+        badRecordCount,
+        inputTally.getSkippedLines(),
+        inputTally.getFilterCounts());
   }
 
   /** Describes the only task that this runner has run. */
