@@ -62,6 +62,6 @@ record MemoryRun(
 
   @Override
   public long getCursorBytes() {
-    return pages.size() == 1 ? summary.decodeBytes() : summary.getStreamingBytes();
+    return pages.size() == 1 ? summary.getDecodeBytes() : summary.getStreamingBytes();
   }
 }

@@ -77,6 +77,10 @@ public final class RunStore implements AutoCloseable {
 
   /** Decompresses one more run before the merge, and returns false if none is left or fits. */
   boolean tryDecodeRun() {
+    while (decodedRunCount < memoryRuns.size()
+        && memoryRuns.get(decodedRunCount).summary().maxDecodedLength() == 0) {
+      decodedRunCount++;
+    }
     if (decodedRunCount == memoryRuns.size() || !decodedBlocks.tryReserveBlock()) {
       return false;
     }

@@ -81,6 +81,9 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
   private final BitSet acceptedMaps;
   private final Totals[] totals;
   private int acceptedMapCount;
+  private int transferCount;
+  private long transferStartNanos;
+  private long activeNanos;
 
   /** Creates a store whose files in {@code directory} take at most {@code scratchLimitBytes}. */
   public SegmentStore(
@@ -215,6 +218,11 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     return Arrays.stream(totals).mapToLong(Totals::storedBytes).sum();
   }
 
+  /** Returns for how long at least one segment was being received. */
+  public synchronized long getActiveNanos() {
+    return activeNanos;
+  }
+
   /** Returns a number that grows whenever the store accepts or spills anything. */
   public synchronized long getActivityCount() {
     return acceptedMapCount + context.getProgressCount();
@@ -272,6 +280,7 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     boolean fitsInMemory = reservedBytes == 0 || runs.tryReserveBytes(reservedBytes);
     SegmentCodec idleCodec = idleCodecs.poll();
     SegmentCodec codec = idleCodec != null ? idleCodec : new SegmentCodec(encoding);
+    startTransfer();
     try {
       for (long length : lengths) {
         SegmentIdentity identity = first.withPartition(first.partition() + received.size());
@@ -284,10 +293,23 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
         }
       }
     } finally {
+      endTransfer();
       idleCodecs.add(codec);
       if (fitsInMemory && reservedBytes > 0) {
         memory.releaseBytes(reservedBytes);
       }
+    }
+  }
+
+  private synchronized void startTransfer() {
+    if (transferCount++ == 0) {
+      transferStartNanos = System.nanoTime();
+    }
+  }
+
+  private synchronized void endTransfer() {
+    if (--transferCount == 0) {
+      activeNanos += System.nanoTime() - transferStartNanos;
     }
   }
 

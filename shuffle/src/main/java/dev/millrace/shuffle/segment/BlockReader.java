@@ -149,7 +149,8 @@ public final class BlockReader {
         summary.recordCount(),
         summary.digest(),
         summary.correction(),
-        summary.decodeBytes());
+        summary.maxKeyLength(),
+        summary.maxDecodedLength());
   }
 
   /** Advances to the next block that is not empty, or returns false at the end of the segment. */
@@ -221,8 +222,9 @@ public final class BlockReader {
         throw createException("has bytes after its last block");
       }
       long digest = ByteArrays.getLong(storedBytes, payloadStart - Long.BYTES);
-      long decodeBytes = SegmentSummary.computeDecodeBytes(maxKeyLength, maxDecodedLength);
-      summary = new SegmentSummary(length, recordCount, digest, readCorrection(), decodeBytes);
+      summary =
+          new SegmentSummary(
+              length, recordCount, digest, readCorrection(), maxKeyLength, maxDecodedLength);
     }
   }
 

@@ -127,11 +127,10 @@ final class BlockWriter {
   }
 
   private SegmentCompression chooseCompression(int length) {
-    SegmentCompression preferred = codec.getCompression();
-    if (preferred == SegmentCompression.NONE || length < MIN_COMPRESSED_BLOCK_BYTES) {
+    if (length < MIN_COMPRESSED_BLOCK_BYTES || !codec.isCompressionEnabled()) {
       return SegmentCompression.NONE;
     }
-    return length < MIN_ZSTD_BLOCK_BYTES ? SegmentCompression.LZ4 : preferred;
+    return length < MIN_ZSTD_BLOCK_BYTES ? SegmentCompression.LZ4 : codec.getCompression();
   }
 
   private int startHeader(int storedLength, int flags) {

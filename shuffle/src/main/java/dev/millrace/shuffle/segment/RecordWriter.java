@@ -25,10 +25,10 @@ public final class RecordWriter {
   private final SegmentCodec codec;
   private final ByteSink output;
   private final boolean hasSourceIndexes;
-  private final int blockEnd;
   private final byte[] block;
 
   private final BlockWriter blocks;
+  private int blockEnd;
   private int position = BLOCK_START;
   private byte[] previousKey = new byte[PADDING_BYTES];
   private int previousKeyLength;
@@ -40,7 +40,7 @@ public final class RecordWriter {
     this.codec = codec;
     this.output = output;
     blockEnd = BLOCK_START + codec.getBlockBytes();
-    block = new byte[blockEnd + PADDING_BYTES];
+    block = new byte[BLOCK_START + SegmentCodec.BLOCK_BYTES + PADDING_BYTES];
     hasSourceIndexes = identity.hasSourceIndexes();
     blocks = new BlockWriter(codec, output, identity);
   }
@@ -101,10 +101,13 @@ public final class RecordWriter {
     output.writeBytes(lastBlock, 0, lastBlock.length);
     int decodedLength =
         codec.getCompression() == SegmentCompression.NONE ? 0 : SegmentCodec.BLOCK_BYTES;
-    long decodeBytes = SegmentSummary.computeDecodeBytes(maxKeyLength, decodedLength);
-
     return new SegmentSummary(
-        finishOutput.getAsLong(), recordCount, digest, ShuffleTotals.ZERO, decodeBytes);
+        finishOutput.getAsLong(),
+        recordCount,
+        digest,
+        ShuffleTotals.ZERO,
+        maxKeyLength,
+        decodedLength);
   }
 
   /** Compares a key with the segment's latest one. The result is positive if there is none. */
@@ -162,5 +165,6 @@ public final class RecordWriter {
   private void flushBlock() {
     blocks.writeBlock(block, position - BLOCK_START);
     position = BLOCK_START;
+    blockEnd = BLOCK_START + codec.getBlockBytes();
   }
 }

@@ -43,9 +43,14 @@ public final class SegmentCodec implements AutoCloseable {
     return encoding.compression();
   }
 
+  boolean isCompressionEnabled() {
+    return getCompression() != SegmentCompression.NONE
+        && encoding.isCompressionEnabled().getAsBoolean();
+  }
+
   /** Returns the length, before compression, of the blocks that writers fill. */
   int getBlockBytes() {
-    return getCompression() == SegmentCompression.NONE ? UNCOMPRESSED_BLOCK_BYTES : BLOCK_BYTES;
+    return isCompressionEnabled() ? BLOCK_BYTES : UNCOMPRESSED_BLOCK_BYTES;
   }
 
   BlockSealer getChecksumSealer() {

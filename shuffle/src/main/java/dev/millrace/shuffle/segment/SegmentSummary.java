@@ -6,19 +6,25 @@ package dev.millrace.shuffle.segment;
  * @param digest the digest of the map's whole output; for a merged segment, the sum of its maps'
  *     fingerprint terms; 0 for a spill
  * @param correction the totals of the records that a merged segment replaces, minus its own
- * @param decodeBytes the memory that a {@link RecordCursor} needs, apart from a read buffer
+ * @param maxDecodedLength of a compressed block; 0 if none is compressed
  */
 public record SegmentSummary(
-    long length, long recordCount, long digest, ShuffleTotals correction, long decodeBytes) {
+    long length,
+    long recordCount,
+    long digest,
+    ShuffleTotals correction,
+    int maxKeyLength,
+    int maxDecodedLength) {
   /** The objects that describe and read one segment, with their padding. */
   private static final int OBJECT_BYTES = 512;
 
-  static long computeDecodeBytes(int maxKeyLength, int maxDecodedBlockLength) {
-    return (long) OBJECT_BYTES + maxKeyLength + maxDecodedBlockLength;
+  /** Returns the memory that a {@link RecordCursor} needs, apart from a read buffer. */
+  public long getDecodeBytes() {
+    return (long) OBJECT_BYTES + maxKeyLength + maxDecodedLength;
   }
 
   /** Returns the memory that a {@link RecordCursor} needs to read the segment from a stream. */
   public long getStreamingBytes() {
-    return decodeBytes + Math.min(length, BlockReader.WINDOW_BYTES);
+    return getDecodeBytes() + Math.min(length, BlockReader.WINDOW_BYTES);
   }
 }

@@ -25,7 +25,7 @@ class SharedRunStoreTest {
     var runs =
         new SharedRunStore(memory, scratch, SegmentEncoding.LOOPBACK, new PartitionRange(0, 1));
     List<byte[]> pages = runs.acquirePages(memory.getPageBytes(), false);
-    var summary = new SegmentSummary(memory.getPageBytes(), 1, 0, ShuffleTotals.ZERO, 0);
+    var summary = new SegmentSummary(memory.getPageBytes(), 1, 0, ShuffleTotals.ZERO, 0, 0);
     runs.enqueueRun(new MemoryRun(new SegmentIdentity(0, 0), summary, pages, pages.size(), null));
 
     runs.close();
@@ -40,7 +40,7 @@ class SharedRunStoreTest {
     var scratch = new ScratchSpace(new TaskContext(0, 1, directory), Long.MAX_VALUE);
     int blockBytes = 32 << 10;
     int runCount = 400;
-    var summary = new SegmentSummary(100, 40_000, 0, ShuffleTotals.ZERO, blockBytes);
+    var summary = new SegmentSummary(100, 40_000, 0, ShuffleTotals.ZERO, 0, blockBytes);
     try (var runs =
         new SharedRunStore(memory, scratch, SegmentEncoding.LOOPBACK, new PartitionRange(0, 1))) {
       for (int mapIndex = 0; mapIndex < runCount; mapIndex++) {

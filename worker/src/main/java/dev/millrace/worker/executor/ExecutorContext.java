@@ -5,6 +5,7 @@ import dev.millrace.protocol.message.JobKey;
 import dev.millrace.runtime.loader.ProgramLoader;
 import dev.millrace.worker.core.ExecutorSize;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -14,6 +15,9 @@ final class ExecutorContext {
   record JobOfThread(JobKey job, int threadIndex) {}
 
   final ExecutorSettings settings;
+  final BandwidthMonitor bandwidth =
+      new BandwidthMonitor(
+          Path.of("/"), Runtime.getRuntime().availableProcessors(), System::nanoTime);
   final ExecutorSize size;
   final ExecutorIdentity identity;
   final ProgramLoader loader = new ProgramLoader();

@@ -4,6 +4,7 @@ import dev.millrace.format.record.JobSettings;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.ExecutorSettings;
 import dev.millrace.shuffle.client.LocationTable;
+import dev.millrace.shuffle.segment.SegmentEncoding;
 import dev.millrace.shuffle.transport.ShuffleKeys;
 import dev.millrace.worker.disk.JobPaths;
 import java.nio.file.Path;
@@ -14,13 +15,17 @@ final class ExecutorJob {
   final JobSettings settings;
   final JobPaths paths;
   final ShuffleKeys keys;
+  final BandwidthMonitor bandwidth;
+  final SegmentEncoding encoding;
   final LocationTable locations;
 
-  ExecutorJob(DefineJob definition, ExecutorSettings executorSettings) {
+  ExecutorJob(DefineJob definition, ExecutorSettings executorSettings, BandwidthMonitor bandwidth) {
+    this.bandwidth = bandwidth;
     this.definition = definition;
     settings = new JobSettings(definition.getProgram().getSettingsMap());
     paths = JobPaths.of(Path.of(executorSettings.getDataDirectory()), definition.getJob());
     keys = new ShuffleKeys(definition, executorSettings.getOffLoopback());
+    encoding = keys.getEncoding().compressOnlyWhile(bandwidth::isBandwidthScarce);
     locations = new LocationTable(definition.getMapCount());
   }
 }

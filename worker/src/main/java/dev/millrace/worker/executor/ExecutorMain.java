@@ -79,7 +79,8 @@ public final class ExecutorMain {
         DefineJob definition = command.getDefineJob();
         context.identity.requireOwnJob(definition);
         context.jobs.put(
-            toKey.apply(definition.getJob()), new ExecutorJob(definition, context.settings));
+            toKey.apply(definition.getJob()),
+            new ExecutorJob(definition, context.settings, context.bandwidth));
       }
       case RELEASE_MEMORY -> thread.submitMemoryRelease();
       case RUN_ATTEMPT -> {

@@ -144,7 +144,7 @@ final class RunningGroup implements PartitionFetcher.Listener {
         new TaskDefinition(
             program,
             job.settings,
-            job.keys.getEncoding(),
+            job.encoding,
             id.getTaskIndex(),
             definition.getReducerCount(),
             getStagedFile(id),
@@ -172,6 +172,8 @@ final class RunningGroup implements PartitionFetcher.Listener {
     if (started != null) {
       started.fetcher().close();
       started.segments().close();
+      job.bandwidth.recordFetch(
+          started.segments().getAcceptedBytes(), started.segments().getActiveNanos());
     }
   }
 
@@ -217,7 +219,7 @@ final class RunningGroup implements PartitionFetcher.Listener {
             resources.memory(),
             scratchDirectory,
             resources.scratchLimitBytes(),
-            job.keys.getEncoding(),
+            job.encoding,
             range,
             job.definition.getMapCount(),
             MapFingerprint::computeTerm);
