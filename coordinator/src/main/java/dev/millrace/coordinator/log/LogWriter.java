@@ -94,7 +94,7 @@ public final class LogWriter {
   }
 
   /** Adds {@code job} to {@link LeaderInfo#getBlamedJobsList} in later batches. */
-  public synchronized void blameJob(JobKey job) {
+  public synchronized void recordHungJob(JobKey job) {
     List<JobKey> earlier = getBlamedJobs();
     int firstIndex = Math.max(0, earlier.size() + 1 - MAX_BLAMED_JOBS);
     leader =

@@ -150,7 +150,7 @@ final class Leader implements AutoCloseable {
     hang.setStackTrace(eventLoopThread.getStackTrace());
     Optional<JobKey> job = watchdog.findBlamedJob();
     if (job.isPresent()) {
-      log.blameJob(job.get());
+      log.recordHungJob(job.get());
     }
     ended = true; // Before the message, because the logger may be what blocks the event loop.
     LOG.error(

@@ -93,8 +93,8 @@ final class LogFlusher {
   }
 
   /** Tells successors that this leader hung for {@code job}, unless the log takes too long. */
-  synchronized void blameJob(JobKey job) throws InterruptedException {
-    writer.blameJob(job);
+  synchronized void recordHungJob(JobKey job) throws InterruptedException {
+    writer.recordHungJob(job);
     long blameMillis = MonotonicClock.getMillis();
     long deadlineMillis = blameMillis + config.takeoverTimeoutMillis();
     while (confirmedMillis <= blameMillis && MonotonicClock.getMillis() < deadlineMillis) {

@@ -43,7 +43,10 @@ final class PathProbes implements AutoCloseable {
     this.config = config;
   }
 
-  /** Runs a leader's operation, whose paths are probed if it is slow or finds an outage. */
+  /**
+   * Runs a leader's operation, whose paths are probed if it is slow, or finds an outage or a
+   * read-only mount.
+   */
   StorageResult watchOperation(StorageOperation operation, Supplier<StorageResult> body) {
     synchronized (this) {
       operationStartMillis.put(operation, MonotonicClock.getMillis());
@@ -53,6 +56,13 @@ final class PathProbes implements AutoCloseable {
       operationStartMillis.remove(operation);
       if (result instanceof StorageResult.Unavailable) {
         streamUris(operation).forEach(uri -> lastOutageMillis.put(uri, MonotonicClock.getMillis()));
+      } else if (result instanceof StorageResult.Failed failed
+          && failed.message().contains("Read-only file system")) {
+        // Nothing repeats a refused submission, so the probes must outlast a takeover.
+        long endMillis = MonotonicClock.getMillis() + 2L * config.getMaxLogStallMillis();
+        streamUris(operation)
+            .limit(1)
+            .forEach(uri -> lastOutageMillis.put(uri + PathProbe.WRITE_SUFFIX, endMillis));
       }
     }
     return result;

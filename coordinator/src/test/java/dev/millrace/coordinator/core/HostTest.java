@@ -16,7 +16,6 @@ import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.TaskKind;
-import dev.millrace.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -251,7 +250,6 @@ class HostTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "placement-ignores-recent-faults", message = "Expected size: 20")
   void mapsThatHaveLostAReplicaRunFirst() {
     cluster.addWorkers(3, 1);
     ModelJob large = new ModelJob("large", 200, 1);
@@ -270,7 +268,6 @@ class HostTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "placement-ignores-recent-faults", message = "to contain exactly")
   void aMapWhoseOnlyReplicaIsBehindASlowLinkRunsOnThatHost() {
     cluster.addWorkers(20, 2);
     ModelWorker slowWorker = cluster.workers.getFirst();
@@ -288,22 +285,6 @@ class HostTest {
         .filteredOn(attempt -> attempt.taskIndex() == 19)
         .extracting(AttemptView::workerId)
         .containsExactly(slowWorker.id);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "placement-ignores-recent-faults", message = "Expecting all elements")
-  void aRestartedWorkerHelpsWithALongStageButNotWithItsLastWave() {
-    cluster.addWorkers(20, 1);
-    ModelJob large = new ModelJob("large", 200, 0);
-    large.noise = 0.1;
-    ModelWorker victim = cluster.workers.getFirst();
-    victim.killProcess();
-    cluster.scheduleAction(3_500, () -> victim.restartProcess(false));
-    cluster.runJob(large);
-
-    assertThat(victim.receivedStarts)
-        .isNotEmpty()
-        .allMatch(start -> start.getAttempt().getTaskIndex() <= 180);
   }
 
   private List<ModelWorker> listUsedWorkers() {

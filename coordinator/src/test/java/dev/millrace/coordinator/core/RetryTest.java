@@ -437,7 +437,7 @@ class RetryTest {
 
   @Test
   void aConcurrentAttemptOnTheBrokenWorkerDoesNotSpendTheLastOne() {
-    ModelCluster small = createClusterWithABusyFirstWorker(1);
+    ModelCluster small = createClusterWithABusyFirstWorker(1, 1);
     ModelJob single = createJobThatRunsOnlyOn("worker-0");
     single.request.setVerify(VerifyMode.VERIFY_ALL).setMaxAttempts(2);
     small.submitJob(single);
@@ -447,10 +447,8 @@ class RetryTest {
 
   @Test
   void aLargeLastAttemptWaitsBehindAHigherPriorityAndSaysWhy() {
-    ModelCluster small = createClusterWithABusyFirstWorker(2);
-    ModelJob single = createJobThatRunsOnlyOn("worker-0");
-    single.request.setTaskMemoryBytes(2 * ModelWorker.SLOT_MEMORY_BYTES);
-    small.submitJob(single);
+    ModelCluster small = createClusterWithABusyFirstWorker(2, 2);
+    ModelJob single = submitLargeTaskThatRunsOnlyOn("worker-0", small);
     small.runFor(100_000);
 
     assertThat(small.getStatus(single).summary().waitingFor())
@@ -459,22 +457,35 @@ class RetryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "failing-job-waits-for-busy-host", message = "the job's failure")
   void aLargeTaskThatFailsEverywhereFailsItsJobBehindAHigherPriority() {
-    ModelCluster small = createClusterWithABusyFirstWorker(2);
-    ModelJob single = createJobThatRunsOnlyOn("no-worker");
-    single.request.setTaskMemoryBytes(2 * ModelWorker.SLOT_MEMORY_BYTES);
-    small.submitJob(single);
+    assertLargeTaskFailsItsJob(createClusterWithABusyFirstWorker(2, 1));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "failing-job-waits-for-busy-host", message = "the job's failure")
+  void aLargeTaskThatFailsEverywhereFailsItsJobBehindAFullHost() {
+    assertLargeTaskFailsItsJob(createClusterWithABusyFirstWorker(2, 2));
+  }
+
+  private static void assertLargeTaskFailsItsJob(ModelCluster small) {
+    ModelJob single = submitLargeTaskThatRunsOnlyOn("no-worker", small);
     small.runFor(150_000);
 
     assertThat(small.getStatus(single).summary().failure()).as("the job's failure").isNotNull();
   }
 
-  /** A higher priority holds one of its slots for 200 s. The second worker has two idle slots. */
-  private static ModelCluster createClusterWithABusyFirstWorker(int slotCount) {
+  private static ModelJob submitLargeTaskThatRunsOnlyOn(String workerId, ModelCluster small) {
+    ModelJob single = createJobThatRunsOnlyOn(workerId);
+    single.request.setTaskMemoryBytes(2 * ModelWorker.SLOT_MEMORY_BYTES);
+    small.submitJob(single);
+    return single;
+  }
+
+  /** A higher priority holds some of its slots for 200 s. The second worker has two idle slots. */
+  private static ModelCluster createClusterWithABusyFirstWorker(int slotCount, int busyCount) {
     ModelCluster small = ModelCluster.withWorkers(0);
     small.addWorkers(1, slotCount);
-    ModelJob urgent = new ModelJob("urgent", 1, 0);
+    ModelJob urgent = new ModelJob("urgent", busyCount, 0);
     urgent.mapCpuMillis = 200_000;
     urgent.request.setPriority(8).setVerify(VerifyMode.VERIFY_OFF).setBackupsEnabled(false);
     small.submitJob(urgent);

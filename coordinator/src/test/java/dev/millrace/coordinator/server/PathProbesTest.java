@@ -13,7 +13,6 @@ import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.FileStorage;
 import dev.millrace.table.StorageResult;
 import dev.millrace.table.directory.DirectoryProbe;
-import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -113,7 +112,6 @@ class PathProbesTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "read-only-leader-refuses-submissions", message = "the leader reports")
   void aRefusedSubmissionReportsAReadOnlyMount(@TempDir Path directory) throws IOException {
     Optional<?> status = new FileStorage().findStatus(StoragePath.of(directory));
     var readOnlyStorage =

@@ -13,9 +13,11 @@ public record DirectoryProbe(FileSystem storage) implements PathProbe {
   @Override
   public boolean isReachable(String uri) {
     try {
-      StoragePath path = StoragePath.parse(uri);
+      boolean isWrite = uri.endsWith(WRITE_SUFFIX);
+      StoragePath path =
+          isWrite ? StoragePath.parse(uri).getParent().getParent() : StoragePath.parse(uri);
       boolean exists = storage.findStatus(path).isPresent();
-      return !StagingNames.isRootName(path.getName())
+      return !(isWrite || StagingNames.isRootName(path.getName()))
           || (exists && !storage.isOnReadOnlyMount(path));
     } catch (StorageException | RuntimeException e) {
       return !(e instanceof StorageUnavailableException);

@@ -44,10 +44,10 @@ public final class Assignment {
   }
 
   public int getSlotCount() {
-    return usesExtraSlot ? 0 : jobWorker.getSlotsPerAttempt();
+    return jobWorker.getSlotsPerAttempt() - (usesExtraSlot ? 1 : 0);
   }
 
-  /** Returns whether it runs beside the assignments that hold its worker's slots. */
+  /** Returns whether it exceeds its worker's slots by one. */
   public boolean usesExtraSlot() {
     return usesExtraSlot;
   }

@@ -7,6 +7,7 @@ import dev.millrace.coordinator.core.cluster.Host;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Function;
@@ -74,6 +75,17 @@ public final class PendingTasks {
       if (local.count++ == 0) {
         hosts.add(host);
       }
+    }
+  }
+
+  /** Moves the tasks that are local to a lost host to the front at their other hosts. */
+  void promoteTasks(Host lostHost) {
+    HostTasks lost = tasksByHost.get(lostHost);
+    for (Task task :
+        lost == null ? List.<Task>of() : lost.queue.streamTasks().toList().reversed()) {
+      task.getLocalHosts().stream()
+          .filter(host -> !host.equals(lostHost))
+          .forEach(host -> requireNonNull(tasksByHost.get(host)).queue.addTask(task, true));
     }
   }
 

@@ -203,6 +203,9 @@ public final class TaskGraph {
     load.jobWorkers.forEach(jobWorker -> jobWorker.getJob().removeJobWorker(jobWorker));
     load.assignments.clear();
     load.jobWorkers.clear();
+    if (worker.getHost().isDown()) { // A second loss could make those splits unreadable.
+      jobs.values().forEach(job -> job.getMaps().getPending().promoteTasks(worker.getHost()));
+    }
   }
 
   /**

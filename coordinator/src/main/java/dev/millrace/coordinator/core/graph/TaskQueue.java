@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,10 @@ public final class TaskQueue {
       }
     }
     return best;
+  }
+
+  Stream<Task> streamTasks() {
+    return tasks.stream().filter(Task::isPending);
   }
 
   void addTask(Task task, boolean isFirst) {

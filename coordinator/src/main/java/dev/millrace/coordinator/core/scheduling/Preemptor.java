@@ -93,8 +93,9 @@ final class Preemptor {
             .toList();
     if (head.getSlotCount() > 1
         && clock.getActiveMillis() - head.getStartMillis() > QUEUE_TIMEOUT_MILLIS
-        && canStartElsewhere(head)) {
-      graph.cancelAssignment(head, AttemptState.CANCELLED, "Another worker has slots for it");
+        && (canStartElsewhere(head)
+            || head.listRunningMembers().getFirst().getTask().requiresOtherWorker())) {
+      graph.cancelAssignment(head, AttemptState.CANCELLED, "It may start sooner elsewhere");
     } else if (countSlots(blocked) > worker.getSlotCount()
         && running.stream().anyMatch(other -> other.isQueued() && other.getStage().isMap())) {
       queue.updateEntries();
@@ -191,7 +192,7 @@ final class Preemptor {
     List<Assignment> victims =
         running.stream()
             .filter(other -> preemptsOtherJobs || other.getJob().equals(job))
-            .filter(other -> !other.usesExtraSlot() && isVictim.test(other))
+            .filter(other -> other.getSlotCount() > 0 && isVictim.test(other))
             .sorted(victimOrder)
             .toList();
     // A map displaces its own reducer even if it then has to queue, or both could wait for ever.

@@ -166,8 +166,7 @@ final class TaskAssigner {
     }
     WorkerFilter filter = createFilter(stage, true);
     for (Worker worker : cluster.getWorkers()) {
-      if (entry.job().countSlots(worker) == 1
-          && !worker.hasFreeSlot()
+      if (countMissingSlots(entry.job(), worker) == 1
           && graph.isExtraSlotFree(worker)
           && filter.allowsWorker(worker)
           && filter.allowsTask(next, worker)
@@ -178,6 +177,12 @@ final class TaskAssigner {
       }
     }
     return false;
+  }
+
+  /** Attempts that are queued at a full worker do not count. */
+  private static int countMissingSlots(Job job, Worker worker) {
+    return job.countSlots(worker)
+        - Math.max(0, worker.getSlotCount() - worker.getAssignedSlotCount());
   }
 
   private boolean exceedsWaitingReducerLimit(JobQueue.Entry entry) {
@@ -265,8 +270,10 @@ final class TaskAssigner {
     boolean canStart =
         idleMatch != null && Placement.hasEnoughFreeSlots(entry.job(), idleMatch.worker());
     Placement.Match preempted = canStart ? null : preemptor.tryPreempt(entry, placement);
-    Placement.Match match =
-        preempted == null && (canStart || isFirstInLine) ? idleMatch : preempted;
+    // A task that requires another worker stays pending, so that it can take an extra slot.
+    boolean reserves =
+        isFirstInLine && idleMatch != null && !idleMatch.task().requiresOtherWorker();
+    Placement.Match match = preempted == null && (canStart || reserves) ? idleMatch : preempted;
     if (match == null) {
       return false;
     }

@@ -76,7 +76,12 @@ final class WorkerFilter {
       return false;
     }
     if (worker.isSuspect()) {
-      return isRelaxed && wouldFinishEarlier(worker);
+      return isRelaxed
+          && (wouldFinishEarlier(worker)
+              || stage
+                      .getPending()
+                      .findBestLocalTask(worker.getHost(), task -> isBehindSlowLink(task) ? 1 : -1)
+                  != null);
     }
     return !hasShareOfReducers(worker) || (isRelaxed && job.getMaps().getRunningCount() == 0);
   }
@@ -98,6 +103,13 @@ final class WorkerFilter {
     if (!ranking.acceptsWorker(worker)) {
       return false;
     }
+    if (!hasPlacementTimedOut() && !cluster.getSuspectWorkers().isEmpty()) {
+      if (isBehindSlowLink(task)) {
+        return task.getLocalHosts().contains(worker.getHost());
+      } else if (worker.isSuspect() && !wouldFinishEarlier(worker)) {
+        return false;
+      }
+    }
     boolean isSpeculative = reason == AttemptReason.BACKUP || reason == AttemptReason.SLOW_SOURCE;
     if (worker.isSuspect()
         && !hasPlacementTimedOut()
@@ -113,6 +125,18 @@ final class WorkerFilter {
     JobWorker jobWorker = job.findJobWorker(worker);
     return worker.getColdStartMillis() > job.getFirstResultMillis()
         && (jobWorker == null || jobWorker.countFinishedAttempts(stage) == 0);
+  }
+
+  /** Returns whether the first attempt of a map could read its split elsewhere only slowly. */
+  private boolean isBehindSlowLink(Task task) {
+    return !stage.feedsReducers()
+        && task.getNextReason() == AttemptReason.FIRST
+        && task.getLocalHosts().size() == 1
+        && task.getLocalHosts().getFirst().getWorkers().stream()
+            .filter(this::canRunJob)
+            .anyMatch(
+                local ->
+                    local.isSlow(Resource.OUTBOUND_LINK) || local.isSlow(Resource.INBOUND_LINK));
   }
 
   private boolean hasPlacementTimedOut() {
