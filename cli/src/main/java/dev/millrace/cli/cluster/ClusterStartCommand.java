@@ -66,7 +66,7 @@ final class ClusterStartCommand implements Callable<Integer> {
       names = "--storage",
       paramLabel = "file|hdfs|s3",
       description =
-          "hdfs also starts a NameNode and DataNodes, and s3 a SeaweedFS server. Default: file.")
+          "hdfs also starts a NameNode and DataNodes, and s3 SeaweedFS and a catalog. Default: file.")
   private @Nullable StorageKind storageKind;
 
   @Option(

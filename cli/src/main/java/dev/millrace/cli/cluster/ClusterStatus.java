@@ -81,7 +81,7 @@ public record ClusterStatus(
     }
     if (s3 != null) {
       return table
-          + "S3: %s at %s. To reach it from this shell, run: source %s\n"
+          + "S3: %s at %s, with the catalog iceberg:lake. To reach it from this shell, run: source %s\n"
               .formatted(s3.bucketUri(), s3.endpoint(), s3.environmentFile());
     }
     return table + (hdfsUri == null ? "" : "HDFS: " + hdfsUri + "\n");

@@ -60,6 +60,16 @@ record LocalS3(ClusterDirectory directory, List<Integer> ports) {
     return "http://" + LocalClusterSpec.HOST + ":" + ports.getFirst();
   }
 
+  /** Returns the settings of the catalog {@code lake}, which is an SQLite file. */
+  Map<String, String> getCatalogSettings() {
+    Path database = directory.getNode(NodeRole.S3, 0).directory().resolve("catalog.db");
+    return Map.of(
+        "catalog.lake.uri",
+        "jdbc:sqlite:" + database,
+        "catalog.lake.warehouse",
+        BUCKET_URI + "/warehouse");
+  }
+
   /** Returns the shell script that leads a client to this server. */
   Path getEnvironmentFile() {
     return directory.getKeyDirectory().resolve("s3.env");

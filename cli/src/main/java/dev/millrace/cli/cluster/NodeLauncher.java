@@ -109,6 +109,11 @@ final class NodeLauncher {
       settings.putIfAbsent(
           ConfigKeys.WORKER_SLOTS.name(), Integer.toString(Math.max(1, slotShare)));
     }
+    if (node.role() == NodeRole.COORDINATOR) {
+      directory
+          .findS3(spec)
+          .ifPresent(server -> server.getCatalogSettings().forEach(settings::putIfAbsent));
+    }
     settings.put(ConfigKeys.KEY_DIRECTORY.name(), directory.getKeyDirectory().toString());
     settings.put(ConfigKeys.BIND_HOST.name(), LocalClusterSpec.HOST);
     nodeSettings.forEach((key, value) -> settings.put(key.name(), value.toString()));

@@ -9,6 +9,7 @@ import dev.millrace.cli.support.Formats;
 import dev.millrace.cli.support.JsonOption;
 import dev.millrace.cli.support.OptionChecks;
 import dev.millrace.format.record.TaskFailure;
+import dev.millrace.storage.StoragePath;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -106,9 +107,11 @@ public final class SequentialOptions {
     boolean isUrgent = !sequential && submission.hasTopPriority();
     new InputPreflight(job, path -> sequential || path.isLocal())
         .checkColumns(submission.isJson(), isUrgent ? TOP_PRIORITY_CHECK_MILLIS : Long.MAX_VALUE);
-    // An urgent job's cluster would idle while one client opened each file on HDFS.
+    // An urgent job's cluster would idle while one client opened each file on HDFS. On S3 the
+    // check would add 1.5 s to each job, and the client need not have the cluster's endpoint or
+    // keys.
     if (!sequential && !isUrgent) {
-      new InputPreflight(job, path -> !path.isLocal())
+      new InputPreflight(job, StoragePath::isHdfs)
           .checkColumns(submission.isJson(), REMOTE_CHECK_TIMEOUT_MILLIS);
     }
   }

@@ -26,10 +26,6 @@ public final class UserStorages implements AutoCloseable {
   private final @Nullable String roleTemplate;
   private final Map<String, User> usersByName = new ConcurrentHashMap<>();
 
-  public UserStorages(int minUserId, boolean requiresKerberos) {
-    this(minUserId, requiresKerberos, null);
-  }
-
   /**
    * Creates the storages.
    *
@@ -50,6 +46,21 @@ public final class UserStorages implements AutoCloseable {
   public void requireAuthentication(String user, StoragePath path) throws StorageException {
     // Only a call reveals how the server authenticates.
     getUser(user).storage().exists(path.withPath("/"));
+  }
+
+  /** Fails if the S3 key of {@code user} can read {@code file}, which must exist. */
+  public void requireDenied(String user, StoragePath file) throws StorageException {
+    try {
+      getUser(user).storage().readFile(file);
+    } catch (StorageException e) {
+      if (e.isPermissionDenied()) {
+        return;
+      }
+      throw e;
+    }
+    throw new StorageException(
+        "The S3 key of %s can read %s, so that user's jobs would not be isolated; narrow its policy"
+            .formatted(user, file));
   }
 
   /**

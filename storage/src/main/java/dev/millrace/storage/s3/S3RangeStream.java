@@ -19,6 +19,7 @@ import software.amazon.awssdk.core.exception.SdkException;
  * Reads ranges of an object ahead, from the moment it is opened. Ranges that are close share a
  * request, and each request in the window has a thread that buffers its body.
  */
+@SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole chunk of the pool.
 final class S3RangeStream extends BulkInputStream {
   private static final int MAX_REQUEST_BYTES = 8 << 20;
 
@@ -147,6 +148,7 @@ final class S3RangeStream extends BulkInputStream {
     }
   }
 
+  @SuppressWarnings("WaitNotInLoop") // The caller loops.
   private synchronized void awaitProgress() throws StorageException {
     object.meter.blockedTime.startInterval();
     try {

@@ -43,7 +43,7 @@ public final class OutputPathChecker {
       throws StorageException {
     if (output.isS3()) {
       throw new StorageException(
-          "Output %s is a plain S3 prefix, where readers could see a part of the result. Write to a table instead, with --output iceberg:NAMESPACE.TABLE"
+          "Output %s is a plain S3 prefix, where readers could see a part of the result. Write to a table instead, with --output iceberg:CATALOG.NAMESPACE.TABLE"
               .formatted(output));
     }
     return output.isLocal()

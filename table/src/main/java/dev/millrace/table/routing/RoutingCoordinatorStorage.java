@@ -81,7 +81,9 @@ public final class RoutingCoordinatorStorage implements CoordinatorStorage {
             sealedOptions -> openSecrets(config, sealedOptions));
     users =
         new UserStorages(
-            config.get(ConfigKeys.MIN_USER_ID), !config.get(ConfigKeys.SHARED_IDENTITY));
+            config.get(ConfigKeys.MIN_USER_ID),
+            !config.get(ConfigKeys.SHARED_IDENTITY),
+            config.find(ConfigKeys.S3_ROLE).orElse(null));
   }
 
   @Override
@@ -155,6 +157,8 @@ public final class RoutingCoordinatorStorage implements CoordinatorStorage {
   public void requirePrivateLog(String user) throws StorageException {
     if (isolatesUsers && stateDirectory.isHdfs()) {
       users.requireAuthentication(user, stateDirectory);
+    } else if (isolatesUsers && stateDirectory.isS3()) {
+      users.requireDenied(user, stateDirectory.resolve("log/origin"));
     }
   }
 
@@ -174,7 +178,7 @@ public final class RoutingCoordinatorStorage implements CoordinatorStorage {
                       e instanceof StorageUnavailableException
                           ? FailureCause.STORAGE_UNAVAILABLE
                           : FailureCause.INVALID_JOB)
-                  .setMessage("Cannot obtain a delegation token: " + e.getMessage()));
+                  .setMessage("Cannot obtain a delegation token or an S3 key: " + e.getMessage()));
     }
   }
 
@@ -202,7 +206,7 @@ public final class RoutingCoordinatorStorage implements CoordinatorStorage {
                     Stream.of(job.getPlan().getAttemptDirectoryUri()))
                 .distinct()
                 .map(StoragePath::parse)
-                .filter(StoragePath::isHdfs)
+                .filter(path -> !path.isLocal())
                 .map(path -> path.withPath("/"))
                 .collect(Collectors.toSet()));
   }
