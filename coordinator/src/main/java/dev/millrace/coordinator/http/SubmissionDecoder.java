@@ -38,7 +38,7 @@ final class SubmissionDecoder {
               "streaming\\.(mapper|combiner|reducer|mapKey|partitionKey|sortOrder|outputKey|outputSeparator|modes|unsortedOutput)",
               "command\\.archives",
               "input\\.(header|minRangeBytes|columns\\.\\d+)",
-              "input\\.([\\w-]+\\.)?(format|encoding|delimiter|quoting|header-line|repeated-header|decimal-separator)",
+              "input\\.([\\w-]+\\.)?(format|encoding|delimiter|quoting|header-line|repeated-header|decimal-separator|where)",
               "output\\.(format|header|compression|partition-by|backfill|columns(\\..+)?|allow-schema-change)",
               "partition\\.boundaries",
               "output\\.(mode|overwrite-where)",
