@@ -174,13 +174,13 @@ class Millrace:
         )
 
     def run_unrelated_job(self, workload: Workload, output: Path) -> None:
-        """Runs a small job of other classes, and waits until the cluster's compilers are idle."""
+        """Runs a small job of other classes, and waits until the cluster is idle, after any warm-up of its own."""
         other = WORKLOADS["small" if workload.job_file == "FewKeys.java" else "few"]
         self.submit_job(Workload(other.job_file, "small", other.query, other.column_types), output)
-        for _ in range(50):
+        for _ in range(20):
             start_cpu = read_cpu_seconds(self.process_ids)
-            time.sleep(0.2)
-            if read_cpu_seconds(self.process_ids) - start_cpu < 0.06:
+            time.sleep(1.5)
+            if read_cpu_seconds(self.process_ids) - start_cpu < 0.2:
                 break
 
     def list_executors(self) -> list[int]:

@@ -22,6 +22,9 @@ import org.slf4j.LoggerFactory;
 
 /** One worker: data directories, a shuffle server, executors and a link to the coordinators. */
 public final class WorkerServer implements AutoCloseable {
+  /** Most local clusters are stopped before a smaller executor repays its warm-up. */
+  private static final int MIN_LOOPBACK_WARM_UP_CAPACITY = 8;
+
   private static final Logger LOG = LoggerFactory.getLogger(WorkerServer.class);
   private static final int SLOTS_PER_MERGE_THREAD = 2;
 
@@ -67,7 +70,11 @@ public final class WorkerServer implements AutoCloseable {
             .setScratchLimitBytes(
                 options.scratchLimitBytes().orElseGet(disks.getHome()::computeDefaultScratchLimit))
             .setOffLoopback(isOffLoopback)
-            .setWarmsUp(options.warmsUp().orElse(isOffLoopback))
+            .setMinWarmUpCapacity(
+                options
+                    .warmsUp()
+                    .map(warmsUp -> warmsUp ? 1 : Integer.MAX_VALUE)
+                    .orElse(isOffLoopback ? 1 : MIN_LOOPBACK_WARM_UP_CAPACITY))
             .setIsolatesUsers(options.isolatesUsers())
             .setBuildId(BuildId.CURRENT)
             .setSlotCount(options.slotCount())

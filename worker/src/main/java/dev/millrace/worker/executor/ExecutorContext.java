@@ -22,6 +22,7 @@ final class ExecutorContext {
   final ExecutorIdentity identity;
   final ProgramLoader loader = new ProgramLoader();
   final SharedHeapGuard sharedHeap;
+  final CompilationGate compilationGate = CompilationGate.forOwnJvm();
   final Map<JobOfThread, ExecutorJob> jobs = new ConcurrentHashMap<>();
 
   ExecutorContext(ExecutorSettings settings) throws IOException {

@@ -8,12 +8,17 @@ import dev.millrace.shuffle.segment.SegmentEncoding;
 import dev.millrace.shuffle.transport.ShuffleKeys;
 import dev.millrace.worker.disk.JobPaths;
 import java.nio.file.Path;
+import java.util.List;
 
 /** What an executor knows of one job. */
 final class ExecutorJob {
   final DefineJob definition;
   final JobSettings settings;
   final JobPaths paths;
+
+  /** Equal for jobs that run the same class of the same jar. */
+  final Object codeKey;
+
   final ShuffleKeys keys;
   final BandwidthMonitor bandwidth;
   final SegmentEncoding encoding;
@@ -23,6 +28,12 @@ final class ExecutorJob {
     this.bandwidth = bandwidth;
     this.definition = definition;
     settings = new JobSettings(definition.getProgram().getSettingsMap());
+    codeKey =
+        List.of(
+            settings.getJobClassName(),
+            definition.getProgram().getArtifactsList().stream()
+                .filter(artifact -> artifact.getName().equals(JobSettings.JAR_ARTIFACT_NAME))
+                .toList());
     paths = JobPaths.of(Path.of(executorSettings.getDataDirectory()), definition.getJob());
     keys = new ShuffleKeys(definition, executorSettings.getOffLoopback());
     encoding = keys.getEncoding().compressOnlyWhile(bandwidth::isBandwidthScarce);

@@ -10,6 +10,7 @@ import dev.millrace.protocol.message.ExecutorSettings;
 import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.RunAttempt;
 import dev.millrace.protocol.message.TaskAccount;
+import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.runtime.program.JobProgram;
 import dev.millrace.runtime.task.PendingResult;
 import dev.millrace.runtime.task.TaskResources;
@@ -35,6 +36,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs attempts and unloads ended jobs, in order, on a thread that calls user code. */
@@ -80,7 +82,8 @@ final class TaskThread {
     children = new ChildProcesses(isShared);
     leakDetector = new LeakDetector(threadGroup, context.size);
     memory = createMemory(settings, minimizesMemory);
-    needsWarmUp = settings.getWarmsUp() && reports.threadIndex() == 0;
+    needsWarmUp =
+        settings.getCapacity() >= settings.getMinWarmUpCapacity() && reports.threadIndex() == 0;
     warmUp =
         new WarmUp(
             Path.of(System.getProperty("java.io.tmpdir")),
@@ -329,7 +332,11 @@ final class TaskThread {
     var resources =
         new TaskResources(
             storage, memory, group.getMemberDirectory(), settings.getScratchLimitBytes());
-    PendingResult result = group.computeResult(program, resources, connections);
+    Supplier<PendingResult> task = () -> group.computeResult(program, resources, connections);
+    PendingResult result =
+        isShared && member.getId().getKind() == TaskKind.MAP
+            ? context.compilationGate.runTask(group.job.codeKey, task)
+            : task.get();
     outcome.setResult(
         AttemptResult.newBuilder()
             .putPhaseNanos("startup", startupNanos)

@@ -52,14 +52,15 @@ public final class ExecutorJvmOptions {
           "-Djdk.readPollers=1",
           "-Djdk.writePollers=1");
 
-  private static final List<String> UNSHARED_COLLECTOR =
+  private static final List<String> UNSHARED_OPTIONS =
       List.of("-XX:+UseSerialGC", "-XX:-ShrinkHeapInSteps");
 
   /** {@code journal/decisions/shared-executor.md} compares the collectors. */
-  private static final List<String> SHARED_COLLECTOR =
+  private static final List<String> SHARED_OPTIONS =
       List.of(
           "-XX:+UseG1GC",
           "-XX:G1HeapRegionSize=4m", // A smaller region holds too few of a task's pages.
+          "-XX:-UseDynamicNumberOfCompilerThreads", // The executor watches a fixed set.
           "-XX:MinHeapFreeRatio=10",
           "-XX:MaxHeapFreeRatio=30");
 
@@ -87,7 +88,7 @@ public final class ExecutorJvmOptions {
     options.add("-Xmx" + (heapBytes >> 20) + "m");
     options.add("-Xms" + (Math.min(heapBytes, 2 * youngBytes) >> 20) + "m");
     options.add("-Xmn" + (youngBytes >> 20) + "m");
-    options.addAll(size.isShared() ? SHARED_COLLECTOR : UNSHARED_COLLECTOR);
+    options.addAll(size.isShared() ? SHARED_OPTIONS : UNSHARED_OPTIONS);
     options.add("-Djdk.virtualThreadScheduler.parallelism=" + (size.capacity() + 1));
     options.add("-D" + ReplicaReader.TASK_MEMORY_PROPERTY + "=" + size.taskMemoryBytes());
     if (size.taskMemoryBytes() >= MIN_HUGE_PAGE_HEAP_BYTES

@@ -34,6 +34,17 @@ public final class ProcFiles {
         .isPresent();
   }
 
+  /** Returns the IDs of this process's threads whose names contain {@code namePart}. */
+  public static List<Long> listOwnThreads(String namePart) {
+    return listIds(
+        "/proc/self/task", id -> readFile("self/task/" + id + "/comm", 16).contains(namePart));
+  }
+
+  /** Returns whether a thread of this process is running or waiting for a processor. */
+  public static boolean isOwnThreadRunnable(long threadId) {
+    return readFile("self/task/" + threadId + "/stat", 64).contains(") R ");
+  }
+
   /** Returns the live processes of a session. The cost grows with the machine's process count. */
   public static List<Long> listSession(long sessionId) {
     return listProcesses(pid -> isInSession(pid, sessionId));
@@ -72,7 +83,11 @@ public final class ProcFiles {
   }
 
   private static List<Long> listProcesses(Predicate<Long> filter) {
-    String[] names = new File("/proc").list();
+    return listIds("/proc", filter);
+  }
+
+  private static List<Long> listIds(String directory, Predicate<Long> filter) {
+    String[] names = new File(directory).list();
     return Arrays.stream(names == null ? new String[0] : names)
         .filter(name -> Character.isDigit(name.charAt(0)))
         .map(Long::valueOf)
