@@ -62,22 +62,29 @@ final class BinaryColumn extends TextColumn {
     return isString ? getText(row) : getBytes(row);
   }
 
-  private long readRange(int row) {
+  @SuppressWarnings("ReferenceEquality") // Columns are compared by identity.
+private long readRange(int row) {
     if (reader.isNull(row)) {
       throw createNullError();
     }
     long range = reader.values[row];
-    StringCache strings = reader.dictionaryStrings;
-    if (isTextField
-        && (strings == null
-            || !getSpellings().hasNoncanonicalTypes(strings.noncanonicalTypeMask))) {
-      getSpellings()
-          .observeParquetString(reader.bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
+    if (reader.observedColumn != this && isTextField) {
+      observeSpelling(range);
     }
     return range;
   }
 
-  private void checkUtf8(long range) {
+  private void observeSpelling(long range) {
+    StringCache strings = reader.dictionaryStrings;
+    if (strings != null && getSpellings().hasNoncanonicalTypes(strings.noncanonicalTypeMask)) {
+      reader.observedColumn = this;
+    } else {
+      getSpellings()
+          .observeParquetString(reader.bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
+    }
+  }
+
+private void checkUtf8(long range) {
     try {
       Utf8.checkValid(reader.bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
     } catch (IllegalArgumentException e) {

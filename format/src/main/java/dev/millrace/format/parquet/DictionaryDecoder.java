@@ -1,5 +1,6 @@
 package dev.millrace.format.parquet;
 
+import static dev.millrace.format.record.Loops.hoistNullCheck;
 import dev.millrace.api.internal.ByteRange;
 
 /** The encodings PLAIN_DICTIONARY and RLE_DICTIONARY. */
@@ -28,12 +29,14 @@ final class DictionaryDecoder extends ValueDecoder {
   @Override
   void decodeValues(long[] values, int start, int count) {
     indexes.decodeValues(values, start, count);
+    hoistNullCheck(values);
+    long[] dictionary = hoistNullCheck(entries);
     for (int index = start; index < start + count; index++) {
       long entryIndex = values[index];
       if (entryIndex >= entryCount) {
         throw new InvalidParquetException("a page refers to a value outside its dictionary");
       }
-      values[index] = entries[(int) entryIndex];
+      values[index] = dictionary[(int) entryIndex];
     }
     if (prefetchesBytes) {
       prefetchBytes(values, start, start + count);
@@ -42,7 +45,9 @@ final class DictionaryDecoder extends ValueDecoder {
 
   /** The misses of this short loop overlap, whereas the job's loop would wait for each. */
   private void prefetchBytes(long[] ranges, int start, int end) {
-    byte[] page = bytes;
+    byte[] page = hoistNullCheck(bytes);
+hoistNullCheck(ranges);
+
     int sum = 0;
     for (int index = start; index < end; index++) {
       sum += page[ByteRange.getStart(ranges[index])] + page[ByteRange.getEnd(ranges[index])];

@@ -1,5 +1,6 @@
 package dev.millrace.format.parquet;
 
+import static dev.millrace.format.record.Loops.hoistNullCheck;
 import dev.millrace.api.internal.Bytes;
 import java.util.Arrays;
 
@@ -49,7 +50,9 @@ final class HybridDecoder extends ValueDecoder {
   }
 
   private void unpackValues(long[] values, int start, int end) {
-    byte[] source = page.bytes;
+    byte[] source = hoistNullCheck(page.bytes);
+hoistNullCheck(values);
+
     int width = bitWidth;
     long mask = (1L << width) - 1;
     long bit = bitPosition;

@@ -1,5 +1,6 @@
 package dev.millrace.format.parquet;
 
+import static dev.millrace.format.record.Loops.hoistNullCheck;
 import dev.millrace.api.internal.ByteRange;
 import java.io.IOException;
 import java.util.Arrays;
@@ -31,7 +32,10 @@ final class LeafReader {
   /** Present if the batch's values come from a dictionary of valid UTF-8. */
   @Nullable StringCache dictionaryStrings;
 
-  /** The number of entries whose levels are in the arrays; 0 if each row has one value. */
+  /** A column to whose spellings the batch's values are known to add nothing. */
+@Nullable BinaryColumn observedColumn;
+
+/** The number of entries whose levels are in the arrays; 0 if each row has one value. */
   int entryCount;
 
   long[] definitionLevels = new long[ParquetReader.BATCH_ROW_COUNT];
@@ -97,7 +101,8 @@ final class LeafReader {
     isValidUtf8 =
         dictionaryStrings != null
             || (checksUtf8 && PageSequence.areValidUtf8(bytes, values, valueCount));
-    hasNulls = valueCount < entryCount;
+    observedColumn = null;
+hasNulls = valueCount < entryCount;
     if (hasNulls) {
       moveValuesToSlots(valueCount);
     }
@@ -192,7 +197,7 @@ final class LeafReader {
   /** Appends {@code count} entries; returns how many of them have values. */
   private int readDefinitionLevels(int count) {
     pages.definitionLevels.decodeValues(definitionLevels, entryCount, count);
-    long[] levels = definitionLevels;
+    long[] levels = hoistNullCheck(definitionLevels);
     long maxLevel = leaf.definitionLevel;
     long differences = 0;
     int valueCount = 0;
@@ -207,20 +212,24 @@ final class LeafReader {
   }
 
   private void moveValuesToSlots(int valueCount) {
+    long[] levels = hoistNullCheck(definitionLevels);
+    boolean[] isNull = hoistNullCheck(nulls);
+    int elementLevel = leaf.elementLevel;
+    int valueLevel = leaf.definitionLevel;
     int slotCount = 0;
-    for (int entry = 0; entry < entryCount; entry++) {
-      if (definitionLevels[entry] >= leaf.elementLevel) {
-        nulls[slotCount++] = definitionLevels[entry] < leaf.definitionLevel;
+    for (int entry = 0, end = entryCount; entry < end; entry++) {
+      if (levels[entry] >= elementLevel) {
+        isNull[slotCount++] = levels[entry] < valueLevel;
       }
     }
-    long[] slots = values;
+    long[] slots = hoistNullCheck(values);
     for (int slot = slotCount - 1; valueCount > 0 && slot >= valueCount; slot--) {
       slots[slot] = slots[valueCount - 1];
-      valueCount -= nulls[slot] ? 0 : 1;
+      valueCount -= isNull[slot] ? 0 : 1;
     }
   }
 
-  private static void checkRowCount(boolean hasEnoughRows) {
+private static void checkRowCount(boolean hasEnoughRows) {
     InvalidParquetException.check(hasEnoughRows, "it has fewer rows than its row group");
   }
 }

@@ -1,5 +1,6 @@
 package dev.millrace.format.parquet;
 
+import static dev.millrace.format.record.Loops.hoistNullCheck;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
 import java.nio.ByteBuffer;
@@ -88,7 +89,9 @@ final class PlainDecoder extends ValueDecoder {
   }
 
   private void decodeBinaries(long[] values, int start, int count) {
-    byte[] source = bytes;
+    byte[] source = hoistNullCheck(bytes);
+hoistNullCheck(values);
+
     int position = page.position;
     long end = page.end;
     for (int index = start; index < start + count; index++) {

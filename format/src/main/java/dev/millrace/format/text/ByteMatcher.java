@@ -1,5 +1,6 @@
 package dev.millrace.format.text;
 
+import static dev.millrace.format.record.Loops.hoistNullCheck;
 import dev.millrace.api.internal.Bytes;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -135,6 +136,8 @@ final class ByteMatcher {
   }
 
   private static long matchAnyWords(long[] words, int wordCount, byte target) {
+hoistNullCheck(words);
+
     long matches = 0;
     for (int index = 0; index < wordCount; index++) {
       matches |= Bytes.matchByte(words[index], target);
@@ -144,6 +147,9 @@ final class ByteMatcher {
 
   /** The mask is applied inside the loop because C2 does not vectorize a bare reduction. */
   private static long matchLineFeedWords(long[] words, int wordCount, byte[] wordMasks) {
+hoistNullCheck(words);
+hoistNullCheck(wordMasks);
+
     long highBits = 0;
     for (int index = 0; index < wordCount; index++) {
       highBits |= words[index] & Bytes.HIGH_BITS;
@@ -157,12 +163,18 @@ final class ByteMatcher {
   }
 
   private static void matchWords(long[] words, int wordCount, long pattern, byte[] wordMasks) {
+hoistNullCheck(words);
+hoistNullCheck(wordMasks);
+
     for (int index = 0; index < wordCount; index++) {
       wordMasks[index] = matchWord(words[index], pattern);
     }
   }
 
   private static void matchJsonWords(long[] words, int wordCount, byte[] wordMasks) {
+hoistNullCheck(words);
+hoistNullCheck(wordMasks);
+
     for (int index = 0; index < wordCount; index++) {
       long lowBits = words[index] & ~Bytes.HIGH_BITS;
       // Flipping bit 1 moves the quote to 0x20, directly above the control characters.

@@ -1,5 +1,6 @@
 package dev.millrace.format.text;
 
+import static dev.millrace.format.record.Loops.hoistNullCheck;
 import dev.millrace.format.record.InputChunk;
 import java.util.Arrays;
 
@@ -79,7 +80,10 @@ final class SeparatorIndex {
   void build(int start, long[] lineFeeds, long[] delimiters, int groupCount) {
     reserveGroups(groupCount);
     int[] positions = this.positions;
-    int[] lineBoundaries = this.lineBoundaries;
+    int[] lineBoundaries = hoistNullCheck(this.lineBoundaries);
+hoistNullCheck(lineFeeds);
+hoistNullCheck(delimiters);
+
     positions[0] = start - 1;
     int positionCount = 1;
     int boundaryCount = 1;

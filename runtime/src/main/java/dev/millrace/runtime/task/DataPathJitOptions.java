@@ -83,7 +83,7 @@ public final class DataPathJitOptions {
           "dev.millrace.shuffle.sort.KeyWords::*Column",
           "dev.millrace.shuffle.sort.KeyWords::measureKeys",
           "dev.millrace.shuffle.sort.AggregateBuffer::*Keys",
-          "dev.millrace.shuffle.sort.AggregateBuffer::findRows",
+          "dev.millrace.shuffle.sort.AggregateTable::findRowOffsets",
           "dev.millrace.shuffle.sort.AggregateBuffer::compareWords",
           "dev.millrace.shuffle.sort.AggregateBuffer::tryAddRecord",
           "dev.millrace.shuffle.sort.AggregateTable::tryResizeRows",

@@ -63,6 +63,7 @@ final class TaskFixture {
   InputSplit split = new InputSplit(List.of());
   int partitionCount = 1;
   long scratchLimitBytes = Long.MAX_VALUE;
+  long maxBadRecords;
   boolean verifiesPrefix;
   private int attemptCount;
 
@@ -108,7 +109,7 @@ final class TaskFixture {
   }
 
   MapTask createMap(JobProgram program, int mapIndex, Path outputFile) {
-    return new MapTask(defineTask(program, mapIndex), getResources(), split, 0, outputFile);
+    return new MapTask(defineTask(program, mapIndex), getResources(), split, maxBadRecords, outputFile);
   }
 
   MapOutput runMap(JobProgram program, int mapIndex) {

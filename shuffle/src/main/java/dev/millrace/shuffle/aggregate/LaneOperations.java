@@ -71,12 +71,19 @@ final class LaneOperations {
   static boolean tryAddDecimal(long[] states, int offset, long[] lanes, int index) {
     long stateHead = states[offset + 1];
     long head = lanes[index + 1];
+    long low = lanes[index];
+    long stateLow = states[offset];
+    // The usual addend has the state's scale, no high bits and no carry.
+    if (head == (stateHead & SCALE_MASK) && Long.compareUnsigned(stateLow + low, low) >= 0) {
+      states[offset] = stateLow + low;
+      return true;
+    }
     return (byte) (stateHead ^ head) == 0
-        ? tryAddAligned(states, offset, states[offset], stateHead, lanes[index], head)
-        : tryFoldUnaligned(Operator.SUM, states, offset, lanes[index], head);
+        ? tryAddAligned(states, offset, stateLow, stateHead, low, head)
+        : tryFoldUnaligned(Operator.SUM, states, offset, low, head);
   }
 
-  private static boolean tryAddAligned(
+private static boolean tryAddAligned(
       long[] states, int offset, long stateLow, long stateHead, long low, long head) {
     long sumLow = stateLow + low;
     long carry = ((stateLow & low) | ((stateLow | low) & ~sumLow)) >>> 63;

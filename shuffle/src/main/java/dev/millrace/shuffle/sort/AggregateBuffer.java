@@ -1,5 +1,7 @@
 package dev.millrace.shuffle.sort;
 
+import java.util.Arrays;
+import static dev.millrace.format.record.Loops.hoistNullCheck;
 import dev.millrace.format.record.Aggregates;
 import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.SortedRecords;
@@ -12,7 +14,7 @@ import dev.millrace.shuffle.memory.TaskMemory;
  * entry for the sort. A value that would overflow its row starts another one for the key, and a
  * key's rows are folded without a limit after the sort.
  *
- * <p>Short loops over a chunk compare each key with the row in its first slot, so their cache
+ * <p>Short loops over a chunk compare each key with one candidate row, so their cache
  * misses overlap. Only the keys that differ from it are looked up one by one.
  */
 final class AggregateBuffer implements SortBuffer {
@@ -87,7 +89,8 @@ final class AggregateBuffer implements SortBuffer {
     if (longKeyCount > 0) {
       hashLongKeys(batch, start, count);
     }
-    findRows(count);
+    table.findRowOffsets(keys.hashes, rowOffsets, count);
+Arrays.fill(differences, 0);
     if (entries.getCount() > MAX_CACHED_ROW_COUNT) {
       prefetchRows(rowOffsets, count, laneCount + table.wordCount);
     }
@@ -111,19 +114,11 @@ final class AggregateBuffer implements SortBuffer {
     }
   }
 
-  private void findRows(int count) {
-    int[] slots = table.slots;
-    long[] hashes = keys.hashes;
-    for (int index = 0; index < count; index++) {
-      rowOffsets[index] = slots[(int) hashes[index] & (slots.length - 1)];
-      differences[index] = 0;
-    }
-  }
-
   /** Loads the first {@code length} words of each row, if those span at most three cache lines. */
   private void prefetchRows(int[] offsets, int count, int length) {
-    long[] rows = table.rows;
-    long sum = 0;
+    long[] rows = hoistNullCheck(table.rows);
+hoistNullCheck(offsets);
+long sum = 0;
     for (int index = 0; index < count; index++) {
       int offset = offsets[index];
       sum += rows[offset] + rows[offset + (length >>> 1)] + rows[offset + length - 1];
@@ -131,8 +126,11 @@ final class AggregateBuffer implements SortBuffer {
     prefetchedSum = sum;
   }
 
-  private void compareWords(long[] column, int wordOffset, int count) {
-    long[] rows = table.rows;
+  private void compareWords(long[] column, int wordOffset, int count) { long[] rows = hoistNullCheck(table.rows);
+hoistNullCheck(rowOffsets);
+hoistNullCheck(differences);
+hoistNullCheck(column);
+
     for (int index = 0; index < count; index++) {
       differences[index] |= rows[rowOffsets[index] + wordOffset] ^ column[index];
     }
@@ -166,9 +164,8 @@ final class AggregateBuffer implements SortBuffer {
     int[] slots = table.slots;
     int hash = (int) keys.hashes[index];
     int slotIndex = hash & (slots.length - 1);
-    for (int probe = 1; slots[slotIndex] != AggregateTable.NO_ROW; probe++) {
-      int offset = slots[slotIndex];
-      if (hasKeyWords(offset, index) && hasKeySuffix(offset, batch, recordIndex)) {
+    for (int probe = 1; slots[slotIndex] != AggregateTable.EMPTY_SLOT; probe++) {
+      int offset = table.findRowOffset(slots[slotIndex], hash); if (offset > 0 && hasKeyWords(offset, index) && hasKeySuffix(offset, batch, recordIndex)) {
         if (folder.tryFold(table.rows, offset, batch.getLanes(), recordIndex * laneCount)) {
           return true;
         }

@@ -1,5 +1,6 @@
 package dev.millrace.shuffle.sort;
 
+import static dev.millrace.format.record.Loops.hoistNullCheck;
 import dev.millrace.shuffle.memory.TaskMemory;
 import java.util.Arrays;
 
@@ -12,12 +13,16 @@ import java.util.Arrays;
  * No input can therefore make a look-up slow.
  */
 final class AggregateTable {
-  /** An empty slot has the offset of a row of zeros, which matches no key. */
-  static final int NO_ROW = 0;
+  /** An empty slot refers to a row of zeros, which matches no key. */
+  static final int EMPTY_SLOT = 0;
 
-  static final int MAX_PROBE_COUNT = 16;
+static final int MAX_PROBE_COUNT = 16;
 
-  private static final int MIN_SLOT_COUNT = 4096;
+  /** A slot has the high bits of a hash above the number of a row. */
+private static final int ROW_BITS = 26;
+
+private static final int ROW_MASK = (1 << ROW_BITS) - 1;
+private static final int MIN_SLOT_COUNT = 4096;
   private static final int MIN_SLOTS_PER_ROW = 3;
   private static final int MAX_ROW_ARRAY_LENGTH = 1 << 30;
 
@@ -26,7 +31,7 @@ final class AggregateTable {
   /** Row {@code i + 1} belongs to entry {@code i}. */
   long[] rows = {};
 
-  /** The offsets of rows, with linear probing. */
+  /** An index with linear probing. */
   int[] slots = new int[MIN_SLOT_COUNT];
 
   int laneCount;
@@ -51,6 +56,26 @@ final class AggregateTable {
     return (entryIndex + 1) * (laneCount + wordCount);
   }
 
+  /** Returns the offset of a slot's row if that may have {@code hash}, or else 0. */
+  int findRowOffset(int slot, int hash) {
+    return (slot & getMatchMask(slot, hash)) * (laneCount + wordCount);
+  }
+
+  /** Finds a candidate row for each hash in its first two slots, without a branch. */
+  void findRowOffsets(long[] keyHashes, int[] offsets, int count) {
+    int[] index = hoistNullCheck(slots);
+    hoistNullCheck(keyHashes);
+    hoistNullCheck(offsets);
+    int width = laneCount + wordCount;
+    for (int position = 0; position < count; position++) {
+      int hash = (int) keyHashes[position];
+      int first = index[hash & (index.length - 1)];
+      int second = index[(hash + 1) & (index.length - 1)];
+      int firstMask = getMatchMask(first, hash);
+      offsets[position] = ((first & firstMask) | (second & getMatchMask(second, hash) & ~firstMask)) * width;
+    }
+  }
+
   /** Makes room for one more row, unless memory is exhausted. An empty table always has room. */
   boolean tryReserveRow() {
     return getRowOffset(entryCount + 1) <= reservedLength || tryResizeRows(wordCount);
@@ -63,7 +88,7 @@ final class AggregateTable {
     }
     hashes[entryCount] = hash;
     int offset = getRowOffset(entryCount++);
-    slots[slotIndex] = offset;
+    slots[slotIndex] = (hash & ~ROW_MASK) | entryCount;
     if (entryCount * MIN_SLOTS_PER_ROW > slots.length) {
       growSlots();
     }
@@ -76,7 +101,7 @@ final class AggregateTable {
       return false;
     }
     firstIndexedEntry = entryCount;
-    Arrays.fill(slots, NO_ROW);
+    Arrays.fill(slots, EMPTY_SLOT);
     return true;
   }
 
@@ -86,7 +111,7 @@ final class AggregateTable {
       if (slots.length > MIN_SLOT_COUNT && entryCount * MIN_SLOTS_PER_ROW < slots.length / 4) {
         slots = new int[MIN_SLOT_COUNT];
       } else {
-        Arrays.fill(slots, NO_ROW);
+        Arrays.fill(slots, EMPTY_SLOT);
       }
     }
     memory.releaseBytes((long) reservedLength * Long.BYTES);
@@ -98,6 +123,11 @@ final class AggregateTable {
     firstIndexedEntry = 0;
   }
 
+  /** Returns the mask of a row's number if {@code slot} has the high bits of {@code hash}, or 0. */
+  private static int getMatchMask(int slot, int hash) {
+    return ((((slot ^ hash) >>> ROW_BITS) - 1) >> 31) & ROW_MASK;
+  }
+
   /** Reserves rows of {@code newWordCount} key words for more than the present entries. */
   private boolean tryResizeRows(int newWordCount) {
     int width = laneCount + newWordCount;
@@ -105,7 +135,7 @@ final class AggregateTable {
     if (entryCount == 0) {
       length = Math.max(length, memory.getPageBytes() / Long.BYTES);
       memory.reserveBytes(length * Long.BYTES);
-    } else if (length > MAX_ROW_ARRAY_LENGTH || !memory.tryReserveBytes(length * Long.BYTES)) {
+    } else if (length > Math.min(MAX_ROW_ARRAY_LENGTH, (long) ROW_MASK * width) || !memory.tryReserveBytes(length * Long.BYTES)) {
       return false;
     }
     // Both arrays exist during the copy, so the old reservation ends last.
@@ -133,10 +163,10 @@ final class AggregateTable {
     int mask = grown.length - 1;
     for (int entry = firstIndexedEntry; entry < entryCount; entry++) {
       int index = hashes[entry] & mask;
-      for (int probe = 1; probe < MAX_PROBE_COUNT && grown[index] != NO_ROW; probe++) {
+      for (int probe = 1; probe < MAX_PROBE_COUNT && grown[index] != EMPTY_SLOT; probe++) {
         index = (index + 1) & mask;
       }
-      grown[index] = getRowOffset(entry);
+      grown[index] = (hashes[entry] & ~ROW_MASK) | (entry + 1);
     }
     slots = grown;
   }

@@ -1,5 +1,6 @@
 package dev.millrace.shuffle.sort;
 
+import static dev.millrace.format.record.Loops.hoistNullCheck;
 import dev.millrace.format.record.ByteArrays;
 import dev.millrace.format.record.RecordBatch;
 import java.util.Arrays;
@@ -45,7 +46,11 @@ final class KeyWords {
 
   /** Starts a chunk of {@code count} records from {@code start}; returns how many keys are long. */
   int measureKeys(RecordBatch batch, int start, int count, int wordCount) {
-    int[] offsets = batch.getOffsets();
+    int[] offsets = hoistNullCheck(batch.getOffsets());
+hoistNullCheck(starts);
+hoistNullCheck(lengths);
+hoistNullCheck(hashes);
+
     int maxLength = getLongKeyBytes(wordCount) - 1;
     int longKeyCount = 0;
     for (int index = 0; index < count; index++) {
@@ -66,34 +71,31 @@ final class KeyWords {
 
   /** Fills {@link #columns} and {@link #hashes} for the measured keys. */
   void loadWords(byte[] bytes, int count, int wordCount) {
-    loadLastColumn(bytes, count, columns[wordCount - 1], (wordCount - 1) * Long.BYTES);
-    for (int word = 0; word < wordCount - 1; word++) {
-      loadColumn(bytes, count, columns[word], word * Long.BYTES);
+    int last = wordCount - 1;
+    loadColumn(bytes, count, columns[last], last * Long.BYTES, -1);
+    for (int word = 0; word < last; word++) {
+      loadColumn(bytes, count, columns[word], word * Long.BYTES, 0);
     }
   }
 
-  private void loadLastColumn(byte[] bytes, int count, long[] column, int depth) {
-    for (int index = 0; index < count; index++) {
-      long word = loadWord(bytes, index, depth) | hashes[index];
-      column[index] = word;
-      hashes[index] = mixWord(word);
-    }
-  }
+  /** The last column is loaded first, with a {@code tagMask} that admits the length. */
+  private void loadColumn(byte[] bytes, int count, long[] column, int depth, long tagMask) {
+hoistNullCheck(bytes);
+hoistNullCheck(starts);
+hoistNullCheck(lengths);
+hoistNullCheck(hashes);
+hoistNullCheck(column);
 
-  private void loadColumn(byte[] bytes, int count, long[] column, int depth) {
     for (int index = 0; index < count; index++) {
-      long word = loadWord(bytes, index, depth);
-      column[index] = word;
+      long word =
+          ByteArrays.getLong(bytes, starts[index] + depth)
+              & MASKS[(lengths[index] + (MAX_BYTES - depth)) & (2 * MAX_BYTES - 1)];
+      column[index] = word | (hashes[index] & tagMask);
       hashes[index] = mixWord(word ^ hashes[index]);
     }
   }
 
-  private long loadWord(byte[] bytes, int index, int depth) {
-    return ByteArrays.getLong(bytes, starts[index] + depth)
-        & MASKS[(lengths[index] + (MAX_BYTES - depth)) & (2 * MAX_BYTES - 1)];
-  }
-
-  private static long mixWord(long word) {
+private static long mixWord(long word) {
     long multiplier = 0x9E3779B97F4A7C15L;
     return Math.multiplyHigh(word, multiplier) ^ (word * multiplier);
   }
