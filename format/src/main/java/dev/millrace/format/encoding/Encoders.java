@@ -219,28 +219,36 @@ public final class Encoders {
   public static int tryWritePlainAscii(byte[] source, RecordBatch batch, int position) {
     int length = source.length;
     byte[] target = batch.reserveBytes(position + 1L + length);
-    long limits = Bytes.LOW_BITS * (ESCAPE + 1);
-    long violations = 0;
+    long flags = 0;
     if (length >= Long.BYTES) {
-      int lastIndex = length - Long.BYTES;
-      long word = Bytes.readWord(source, 0);
-      Bytes.writeWord(target, position, word);
-      violations = word | (word - limits);
-      for (int index = Long.BYTES; index < lastIndex; index += Long.BYTES) {
-        word = Bytes.readWord(source, index);
-        Bytes.writeWord(target, position + index, word);
-        violations |= word | (word - limits);
-      }
-      word = Bytes.readWord(source, lastIndex);
-      Bytes.writeWord(target, position + lastIndex, word);
-      violations |= word | (word - limits);
+      flags = copyWords(source, 0, length, target, position);
     } else if (length > 0) {
       long word = readShortArray(source);
       Bytes.writeWord(target, position, word);
-      violations = (word | (word - limits)) & ((1L << (Byte.SIZE * length)) - 1);
+      flags = flagBytes(word) & ((1L << (Byte.SIZE * length)) - 1);
     }
     target[position + length] = TERMINATOR;
-    return (violations & Bytes.HIGH_BITS) == 0 ? position + length : -1;
+    return flags == 0 ? position + length : -1;
+  }
+
+  /** Copies at least a word without overrunning either range; returns the union of its flags. */
+  private static long copyWords(byte[] source, int start, int length, byte[] target, int position) {
+    int lastIndex = length - Long.BYTES;
+    long flags = 0;
+    // C2 would unroll a counted loop, whose entry then costs more than a few words.
+    for (int index = 0; ; index = Math.min(lastIndex, index + Long.BYTES)) {
+      long word = Bytes.readWord(source, start + index);
+      Bytes.writeWord(target, position + index, word);
+      flags |= flagBytes(word);
+      if (index == lastIndex) {
+        return flags;
+      }
+    }
+  }
+
+  /** Sets bit 7 of the first byte that needs an escape, and bit 6 of those that are not ASCII. */
+  private static long flagBytes(long word) {
+    return Bytes.matchBelow(word, ESCAPE + 1) | (word & Bytes.HIGH_BITS) >>> 1;
   }
 
   /** Returns from 1 to 7 bytes as a word, by overlapping loads. */
@@ -258,7 +266,13 @@ public final class Encoders {
 
   private static int writeEscapedBytes(
       byte[] source, int start, int end, RecordBatch batch, int position) {
-    byte[] target = batch.reserveBytes(position + 1L + (end - start));
+    int length = end - start;
+    byte[] target = batch.reserveBytes(position + 1L + length);
+    if (length >= Long.BYTES
+        && (copyWords(source, start, length, target, position) & Bytes.HIGH_BITS) == 0) {
+      target[position + length] = TERMINATOR;
+      return position + length + 1;
+    }
     int index = start;
     while (index < end) {
       long word = Bytes.readPaddedWord(source, index);

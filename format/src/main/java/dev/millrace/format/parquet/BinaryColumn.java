@@ -63,7 +63,7 @@ final class BinaryColumn extends TextColumn {
   }
 
   @SuppressWarnings("ReferenceEquality") // Columns are compared by identity.
-private long readRange(int row) {
+  private long readRange(int row) {
     if (reader.isNull(row)) {
       throw createNullError();
     }
@@ -84,7 +84,7 @@ private long readRange(int row) {
     }
   }
 
-private void checkUtf8(long range) {
+  private void checkUtf8(long range) {
     try {
       Utf8.checkValid(reader.bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
     } catch (IllegalArgumentException e) {

@@ -1,6 +1,7 @@
 package dev.millrace.format.parquet;
 
 import static dev.millrace.format.record.Loops.hoistNullCheck;
+
 import dev.millrace.api.internal.ByteRange;
 
 /** The encodings PLAIN_DICTIONARY and RLE_DICTIONARY. */
@@ -46,7 +47,7 @@ final class DictionaryDecoder extends ValueDecoder {
   /** The misses of this short loop overlap, whereas the job's loop would wait for each. */
   private void prefetchBytes(long[] ranges, int start, int end) {
     byte[] page = hoistNullCheck(bytes);
-hoistNullCheck(ranges);
+    hoistNullCheck(ranges);
 
     int sum = 0;
     for (int index = start; index < end; index++) {

@@ -1,6 +1,7 @@
 package dev.millrace.format.parquet;
 
 import static dev.millrace.format.record.Loops.hoistNullCheck;
+
 import dev.millrace.api.internal.Bytes;
 import java.util.Arrays;
 
@@ -51,7 +52,7 @@ final class HybridDecoder extends ValueDecoder {
 
   private void unpackValues(long[] values, int start, int end) {
     byte[] source = hoistNullCheck(page.bytes);
-hoistNullCheck(values);
+    hoistNullCheck(values);
 
     int width = bitWidth;
     long mask = (1L << width) - 1;

@@ -1,6 +1,7 @@
 package dev.millrace.format.parquet;
 
 import static dev.millrace.format.record.Loops.hoistNullCheck;
+
 import dev.millrace.api.internal.ByteRange;
 import java.io.IOException;
 import java.util.Arrays;
@@ -33,9 +34,9 @@ final class LeafReader {
   @Nullable StringCache dictionaryStrings;
 
   /** A column to whose spellings the batch's values are known to add nothing. */
-@Nullable BinaryColumn observedColumn;
+  @Nullable BinaryColumn observedColumn;
 
-/** The number of entries whose levels are in the arrays; 0 if each row has one value. */
+  /** The number of entries whose levels are in the arrays; 0 if each row has one value. */
   int entryCount;
 
   long[] definitionLevels = new long[ParquetReader.BATCH_ROW_COUNT];
@@ -102,7 +103,7 @@ final class LeafReader {
         dictionaryStrings != null
             || (checksUtf8 && PageSequence.areValidUtf8(bytes, values, valueCount));
     observedColumn = null;
-hasNulls = valueCount < entryCount;
+    hasNulls = valueCount < entryCount;
     if (hasNulls) {
       moveValuesToSlots(valueCount);
     }
@@ -229,7 +230,7 @@ hasNulls = valueCount < entryCount;
     }
   }
 
-private static void checkRowCount(boolean hasEnoughRows) {
+  private static void checkRowCount(boolean hasEnoughRows) {
     InvalidParquetException.check(hasEnoughRows, "it has fewer rows than its row group");
   }
 }

@@ -1,6 +1,7 @@
 package dev.millrace.format.parquet;
 
 import static dev.millrace.format.record.Loops.hoistNullCheck;
+
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.Utf8;
@@ -65,8 +66,8 @@ final class PageSequence {
 
   /** Tests the span of all values at once. The lengths between short values are ASCII too. */
   static boolean areAscii(byte[] bytes, long[] ranges, int count) {
-hoistNullCheck(bytes);
-hoistNullCheck(ranges);
+    hoistNullCheck(bytes);
+    hoistNullCheck(ranges);
 
     int start = Integer.MAX_VALUE;
     int end = 0;

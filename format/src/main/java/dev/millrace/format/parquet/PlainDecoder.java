@@ -1,6 +1,7 @@
 package dev.millrace.format.parquet;
 
 import static dev.millrace.format.record.Loops.hoistNullCheck;
+
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
 import java.nio.ByteBuffer;
@@ -90,7 +91,7 @@ final class PlainDecoder extends ValueDecoder {
 
   private void decodeBinaries(long[] values, int start, int count) {
     byte[] source = hoistNullCheck(bytes);
-hoistNullCheck(values);
+    hoistNullCheck(values);
 
     int position = page.position;
     long end = page.end;

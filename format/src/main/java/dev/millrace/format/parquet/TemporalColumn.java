@@ -30,6 +30,11 @@ final class TemporalColumn extends ValueColumn {
   private static final LocalDate FIRST_STANDARD_TIME_DATE = LocalDate.of(1900, 1, 1);
 
   private final Unit unit;
+  private final long nanosPerUnit;
+
+  /** The largest magnitude of a value whose nanoseconds fit in a long, or -1 for other units. */
+  private final long maxShortValue;
+
   private long minEpochSecond = Long.MIN_VALUE;
 
   /** Whether a value is a date, rather than a timestamp. */
@@ -38,6 +43,8 @@ final class TemporalColumn extends ValueColumn {
   TemporalColumn(String name, LeafReader reader, Unit unit) {
     super(name, reader);
     this.unit = unit;
+    nanosPerUnit = unit == Unit.MILLIS ? 1_000_000 : 1_000;
+    maxShortValue = unit == Unit.MILLIS || unit == Unit.MICROS ? Long.MAX_VALUE / nanosPerUnit : -1;
     isDate = unit == Unit.DAYS;
   }
 
@@ -83,7 +90,10 @@ final class TemporalColumn extends ValueColumn {
     long seconds;
     long nanos;
     // Constant divisors compile to multiplications, and the JIT can remove a single allocation.
-    if (unit == Unit.MICROS) {
+    if (value >= -maxShortValue && value <= maxShortValue) {
+      seconds = 0; // Only ofEpochSecond divides.
+      nanos = value * nanosPerUnit;
+    } else if (unit == Unit.MICROS) {
       seconds = value / 1_000_000;
       nanos = value % 1_000_000 * 1_000;
     } else if (unit == Unit.MILLIS) {
@@ -102,8 +112,9 @@ final class TemporalColumn extends ValueColumn {
       seconds = unit == Unit.DAYS ? value * SECONDS_PER_DAY : 0;
       nanos = unit == Unit.DAYS ? 0 : value;
     }
-    checkCalendar(seconds);
-    return Instant.ofEpochSecond(seconds, nanos);
+    Instant instant = Instant.ofEpochSecond(seconds, nanos);
+    checkCalendar(instant.getEpochSecond());
+    return instant;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.millrace.format.text;
 
 import static dev.millrace.format.record.Loops.hoistNullCheck;
+
 import dev.millrace.api.internal.Bytes;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -136,7 +137,7 @@ final class ByteMatcher {
   }
 
   private static long matchAnyWords(long[] words, int wordCount, byte target) {
-hoistNullCheck(words);
+    hoistNullCheck(words);
 
     long matches = 0;
     for (int index = 0; index < wordCount; index++) {
@@ -147,8 +148,8 @@ hoistNullCheck(words);
 
   /** The mask is applied inside the loop because C2 does not vectorize a bare reduction. */
   private static long matchLineFeedWords(long[] words, int wordCount, byte[] wordMasks) {
-hoistNullCheck(words);
-hoistNullCheck(wordMasks);
+    hoistNullCheck(words);
+    hoistNullCheck(wordMasks);
 
     long highBits = 0;
     for (int index = 0; index < wordCount; index++) {
@@ -163,8 +164,8 @@ hoistNullCheck(wordMasks);
   }
 
   private static void matchWords(long[] words, int wordCount, long pattern, byte[] wordMasks) {
-hoistNullCheck(words);
-hoistNullCheck(wordMasks);
+    hoistNullCheck(words);
+    hoistNullCheck(wordMasks);
 
     for (int index = 0; index < wordCount; index++) {
       wordMasks[index] = matchWord(words[index], pattern);
@@ -172,8 +173,8 @@ hoistNullCheck(wordMasks);
   }
 
   private static void matchJsonWords(long[] words, int wordCount, byte[] wordMasks) {
-hoistNullCheck(words);
-hoistNullCheck(wordMasks);
+    hoistNullCheck(words);
+    hoistNullCheck(wordMasks);
 
     for (int index = 0; index < wordCount; index++) {
       long lowBits = words[index] & ~Bytes.HIGH_BITS;

@@ -1,6 +1,7 @@
 package dev.millrace.format.text;
 
 import static dev.millrace.format.record.Loops.hoistNullCheck;
+
 import dev.millrace.format.record.InputChunk;
 import java.util.Arrays;
 
@@ -81,8 +82,8 @@ final class SeparatorIndex {
     reserveGroups(groupCount);
     int[] positions = this.positions;
     int[] lineBoundaries = hoistNullCheck(this.lineBoundaries);
-hoistNullCheck(lineFeeds);
-hoistNullCheck(delimiters);
+    hoistNullCheck(lineFeeds);
+    hoistNullCheck(delimiters);
 
     positions[0] = start - 1;
     int positionCount = 1;

@@ -21,11 +21,20 @@ record RandomSchema(int seed, List<String> keyTypes, List<Column> valueColumns) 
 
   private static final List<String> KEY_TYPES =
       List.of(
-          "Text", "String", "long", "int", "boolean", "LocalDate", "Instant",
-          "Optional<String>", "Optional<Text>", "Optional<Long>");
+          "Text",
+          "String",
+          "long",
+          "int",
+          "boolean",
+          "LocalDate",
+          "Instant",
+          "Optional<String>",
+          "Optional<Text>",
+          "Optional<Long>");
   private static final List<String> SUM_TYPES = List.of("long", "int", "BigDecimal", "BigDecimal");
   private static final List<String> EXTREME_TYPES =
-      List.of("long", "int", "double", "boolean", "BigDecimal", "BigDecimal", "Instant", "LocalDate");
+      List.of(
+          "long", "int", "double", "boolean", "BigDecimal", "BigDecimal", "Instant", "LocalDate");
 
   /** Bytes with escapes, Latin-1, and UTF-16 whose bytes look like ASCII. */
   private static final List<String> RARE_CHARACTERS =
@@ -126,7 +135,8 @@ record RandomSchema(int seed, List<String> keyTypes, List<Column> valueColumns) 
 
   static String formatObject(Object object) {
     return switch (object) {
-      case List<?> list -> String.join("\t", list.stream().map(RandomSchema::formatObject).toList());
+      case List<?> list ->
+          String.join("\t", list.stream().map(RandomSchema::formatObject).toList());
       case Optional<?> optional -> optional.map(RandomSchema::formatObject).orElse("");
       case BigDecimal decimal -> decimal.toPlainString();
       default -> object.toString();
@@ -213,7 +223,7 @@ record RandomSchema(int seed, List<String> keyTypes, List<Column> valueColumns) 
       text.append(random.nextInt(4) == 0 ? selectElement(random, RARE_CHARACTERS) : "" + count);
     }
     // An output row cannot start with NUL.
-return text.toString().replaceFirst("^\0+", "");
+    return text.toString().replaceFirst("^\0+", "");
   }
 
   private static <T> T selectElement(Random random, List<T> elements) {

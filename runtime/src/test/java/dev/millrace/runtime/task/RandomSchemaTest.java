@@ -67,7 +67,8 @@ public class RandomSchemaTest {
           schema,
           mapIndex,
           line.getField(0).parseInt(),
-          (key, value) -> output.emit(createRecord(keyClass, key), createRecord(valueClass, value)));
+          (key, value) ->
+              output.emit(createRecord(keyClass, key), createRecord(valueClass, value)));
       line.getField(1).parseInt();
     }
 
@@ -127,7 +128,8 @@ public class RandomSchemaTest {
   private static TaskFixture createWorker(long memoryBytes) throws IOException {
     var worker = new TaskFixture(directory, memoryBytes);
     InputFile file =
-        InputLister.pinInputs(worker.storage, List.of(StoragePath.of(directory.resolve("input.txt"))))
+        InputLister.pinInputs(
+                worker.storage, List.of(StoragePath.of(directory.resolve("input.txt"))))
             .files()
             .getFirst();
     worker.split = new InputSplit(List.of(new InputSplit.Range(file, 0, file.length())));

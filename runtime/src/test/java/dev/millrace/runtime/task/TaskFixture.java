@@ -109,7 +109,8 @@ final class TaskFixture {
   }
 
   MapTask createMap(JobProgram program, int mapIndex, Path outputFile) {
-    return new MapTask(defineTask(program, mapIndex), getResources(), split, maxBadRecords, outputFile);
+    return new MapTask(
+        defineTask(program, mapIndex), getResources(), split, maxBadRecords, outputFile);
   }
 
   MapOutput runMap(JobProgram program, int mapIndex) {

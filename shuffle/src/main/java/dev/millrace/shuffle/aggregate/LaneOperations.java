@@ -83,7 +83,7 @@ final class LaneOperations {
         : tryFoldUnaligned(Operator.SUM, states, offset, low, head);
   }
 
-private static boolean tryAddAligned(
+  private static boolean tryAddAligned(
       long[] states, int offset, long stateLow, long stateHead, long low, long head) {
     long sumLow = stateLow + low;
     long carry = ((stateLow & low) | ((stateLow | low) & ~sumLow)) >>> 63;

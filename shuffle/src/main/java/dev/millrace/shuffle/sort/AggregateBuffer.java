@@ -1,20 +1,21 @@
 package dev.millrace.shuffle.sort;
 
-import java.util.Arrays;
 import static dev.millrace.format.record.Loops.hoistNullCheck;
+
 import dev.millrace.format.record.Aggregates;
 import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.shuffle.aggregate.LaneFolder;
 import dev.millrace.shuffle.aggregate.ValueFolder;
 import dev.millrace.shuffle.memory.TaskMemory;
+import java.util.Arrays;
 
 /**
  * Folds the lanes of aggregated values in an {@link AggregateTable}, whose rows each have a key
  * entry for the sort. A value that would overflow its row starts another one for the key, and a
  * key's rows are folded without a limit after the sort.
  *
- * <p>Short loops over a chunk compare each key with one candidate row, so their cache
+ * <p>Short loops over a chunk compare each key with the row in its first slot, so their cache
  * misses overlap. Only the keys that differ from it are looked up one by one.
  */
 final class AggregateBuffer implements SortBuffer {
@@ -90,9 +91,9 @@ final class AggregateBuffer implements SortBuffer {
       hashLongKeys(batch, start, count);
     }
     table.findRowOffsets(keys.hashes, rowOffsets, count);
-Arrays.fill(differences, 0);
+    Arrays.fill(differences, 0);
     if (entries.getCount() > MAX_CACHED_ROW_COUNT) {
-      prefetchRows(rowOffsets, count, laneCount + table.wordCount);
+      prefetchLanes(count, laneCount);
     }
     for (int word = 0; word < table.wordCount; word++) {
       compareWords(keys.columns[word], laneCount + word, count);
@@ -114,22 +115,28 @@ Arrays.fill(differences, 0);
     }
   }
 
-  /** Loads the first {@code length} words of each row, if those span at most three cache lines. */
-  private void prefetchRows(int[] offsets, int count, int length) {
+  /** Loads one lane of each cache line of the {@code count} rows at {@link #rowOffsets}. */
+  private void prefetchLanes(int count, int length) {
+    for (int lane = 0; lane < length; lane += 8) {
+      prefetchLane(count, lane);
+    }
+  }
+
+  private void prefetchLane(int count, int lane) {
     long[] rows = hoistNullCheck(table.rows);
-hoistNullCheck(offsets);
-long sum = 0;
+    int[] offsets = hoistNullCheck(rowOffsets);
+    long sum = 0;
     for (int index = 0; index < count; index++) {
-      int offset = offsets[index];
-      sum += rows[offset] + rows[offset + (length >>> 1)] + rows[offset + length - 1];
+      sum += rows[offsets[index] + lane];
     }
     prefetchedSum = sum;
   }
 
-  private void compareWords(long[] column, int wordOffset, int count) { long[] rows = hoistNullCheck(table.rows);
-hoistNullCheck(rowOffsets);
-hoistNullCheck(differences);
-hoistNullCheck(column);
+  private void compareWords(long[] column, int wordOffset, int count) {
+    long[] rows = hoistNullCheck(table.rows);
+    hoistNullCheck(rowOffsets);
+    hoistNullCheck(differences);
+    hoistNullCheck(column);
 
     for (int index = 0; index < count; index++) {
       differences[index] |= rows[rowOffsets[index] + wordOffset] ^ column[index];
@@ -165,7 +172,8 @@ hoistNullCheck(column);
     int hash = (int) keys.hashes[index];
     int slotIndex = hash & (slots.length - 1);
     for (int probe = 1; slots[slotIndex] != AggregateTable.EMPTY_SLOT; probe++) {
-      int offset = table.findRowOffset(slots[slotIndex], hash); if (offset > 0 && hasKeyWords(offset, index) && hasKeySuffix(offset, batch, recordIndex)) {
+      int offset = table.findRowOffset(slots[slotIndex], hash);
+      if (offset > 0 && hasKeyWords(offset, index) && hasKeySuffix(offset, batch, recordIndex)) {
         if (folder.tryFold(table.rows, offset, batch.getLanes(), recordIndex * laneCount)) {
           return true;
         }
@@ -247,7 +255,8 @@ hoistNullCheck(column);
       for (int index = 0; index < count; index++) {
         rowOffsets[index] = getRowOffset(groupStart + index);
       }
-      prefetchRows(rowOffsets, count, laneCount);
+      prefetchLanes(count, laneCount);
+      prefetchLane(count, laneCount - 1);
       prefetchedRowEnd = groupStart + count;
     }
 

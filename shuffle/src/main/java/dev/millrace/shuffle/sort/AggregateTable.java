@@ -1,6 +1,7 @@
 package dev.millrace.shuffle.sort;
 
 import static dev.millrace.format.record.Loops.hoistNullCheck;
+
 import dev.millrace.shuffle.memory.TaskMemory;
 import java.util.Arrays;
 
@@ -16,13 +17,13 @@ final class AggregateTable {
   /** An empty slot refers to a row of zeros, which matches no key. */
   static final int EMPTY_SLOT = 0;
 
-static final int MAX_PROBE_COUNT = 16;
+  static final int MAX_PROBE_COUNT = 16;
 
   /** A slot has the high bits of a hash above the number of a row. */
-private static final int ROW_BITS = 26;
+  private static final int ROW_BITS = 26;
 
-private static final int ROW_MASK = (1 << ROW_BITS) - 1;
-private static final int MIN_SLOT_COUNT = 4096;
+  private static final int ROW_MASK = (1 << ROW_BITS) - 1;
+  private static final int MIN_SLOT_COUNT = 4096;
   private static final int MIN_SLOTS_PER_ROW = 3;
   private static final int MAX_ROW_ARRAY_LENGTH = 1 << 30;
 
@@ -58,21 +59,18 @@ private static final int MIN_SLOT_COUNT = 4096;
 
   /** Returns the offset of a slot's row if that may have {@code hash}, or else 0. */
   int findRowOffset(int slot, int hash) {
-    return (slot & getMatchMask(slot, hash)) * (laneCount + wordCount);
+    return (slot ^ hash) >>> ROW_BITS == 0 ? (slot & ROW_MASK) * (laneCount + wordCount) : 0;
   }
 
-  /** Finds a candidate row for each hash in its first two slots, without a branch. */
+  /** Finds the row in each hash's first slot. A longer loop would overlap fewer cache misses. */
   void findRowOffsets(long[] keyHashes, int[] offsets, int count) {
     int[] index = hoistNullCheck(slots);
     hoistNullCheck(keyHashes);
     hoistNullCheck(offsets);
     int width = laneCount + wordCount;
     for (int position = 0; position < count; position++) {
-      int hash = (int) keyHashes[position];
-      int first = index[hash & (index.length - 1)];
-      int second = index[(hash + 1) & (index.length - 1)];
-      int firstMask = getMatchMask(first, hash);
-      offsets[position] = ((first & firstMask) | (second & getMatchMask(second, hash) & ~firstMask)) * width;
+      offsets[position] =
+          (index[(int) keyHashes[position] & (index.length - 1)] & ROW_MASK) * width;
     }
   }
 
@@ -123,11 +121,6 @@ private static final int MIN_SLOT_COUNT = 4096;
     firstIndexedEntry = 0;
   }
 
-  /** Returns the mask of a row's number if {@code slot} has the high bits of {@code hash}, or 0. */
-  private static int getMatchMask(int slot, int hash) {
-    return ((((slot ^ hash) >>> ROW_BITS) - 1) >> 31) & ROW_MASK;
-  }
-
   /** Reserves rows of {@code newWordCount} key words for more than the present entries. */
   private boolean tryResizeRows(int newWordCount) {
     int width = laneCount + newWordCount;
@@ -135,7 +128,8 @@ private static final int MIN_SLOT_COUNT = 4096;
     if (entryCount == 0) {
       length = Math.max(length, memory.getPageBytes() / Long.BYTES);
       memory.reserveBytes(length * Long.BYTES);
-    } else if (length > Math.min(MAX_ROW_ARRAY_LENGTH, (long) ROW_MASK * width) || !memory.tryReserveBytes(length * Long.BYTES)) {
+    } else if (length > Math.min(MAX_ROW_ARRAY_LENGTH, (long) ROW_MASK * width)
+        || !memory.tryReserveBytes(length * Long.BYTES)) {
       return false;
     }
     // Both arrays exist during the copy, so the old reservation ends last.

@@ -1,6 +1,7 @@
 package dev.millrace.shuffle.sort;
 
 import static dev.millrace.format.record.Loops.hoistNullCheck;
+
 import dev.millrace.format.record.ByteArrays;
 import dev.millrace.format.record.RecordBatch;
 import java.util.Arrays;
@@ -47,9 +48,9 @@ final class KeyWords {
   /** Starts a chunk of {@code count} records from {@code start}; returns how many keys are long. */
   int measureKeys(RecordBatch batch, int start, int count, int wordCount) {
     int[] offsets = hoistNullCheck(batch.getOffsets());
-hoistNullCheck(starts);
-hoistNullCheck(lengths);
-hoistNullCheck(hashes);
+    hoistNullCheck(starts);
+    hoistNullCheck(lengths);
+    hoistNullCheck(hashes);
 
     int maxLength = getLongKeyBytes(wordCount) - 1;
     int longKeyCount = 0;
@@ -80,11 +81,11 @@ hoistNullCheck(hashes);
 
   /** The last column is loaded first, with a {@code tagMask} that admits the length. */
   private void loadColumn(byte[] bytes, int count, long[] column, int depth, long tagMask) {
-hoistNullCheck(bytes);
-hoistNullCheck(starts);
-hoistNullCheck(lengths);
-hoistNullCheck(hashes);
-hoistNullCheck(column);
+    hoistNullCheck(bytes);
+    hoistNullCheck(starts);
+    hoistNullCheck(lengths);
+    hoistNullCheck(hashes);
+    hoistNullCheck(column);
 
     for (int index = 0; index < count; index++) {
       long word =
@@ -95,7 +96,7 @@ hoistNullCheck(column);
     }
   }
 
-private static long mixWord(long word) {
+  private static long mixWord(long word) {
     long multiplier = 0x9E3779B97F4A7C15L;
     return Math.multiplyHigh(word, multiplier) ^ (word * multiplier);
   }

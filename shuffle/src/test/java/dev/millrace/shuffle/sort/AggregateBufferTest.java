@@ -51,7 +51,7 @@ class AggregateBufferTest {
         }
       }
       // Keys that precede a widening get a second entry.
-assertThat(foldKeys(keys)).as("entries").isLessThanOrEqualTo(2 * keys.size());
+      assertThat(foldKeys(keys)).as("entries").isLessThanOrEqualTo(2 * keys.size());
     }
   }
 
