@@ -1,11 +1,16 @@
 package dev.millrace.storage.s3;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /** Decides when a request of one kind is late, and whether to duplicate it. Thread-safe. */
 final class HedgePolicy {
-  private static final long INITIAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  // All clients of a process learn together. Its first read also loads the SDK's classes.
+  static final HedgePolicy READS = new HedgePolicy(Duration.ofSeconds(1));
+  static final HedgePolicy LISTINGS = new HedgePolicy(Duration.ofSeconds(1));
+  static final HedgePolicy WRITES = new HedgePolicy(Duration.ofMillis(300));
+
   private static final long SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
   private static final double HEDGES_PER_REQUEST = 0.05;
   private static final double MAX_HEDGE_BURST = 8;
@@ -13,16 +18,21 @@ final class HedgePolicy {
   /** Above this share of throttled requests, the server needs fewer requests. */
   private static final double MAX_THROTTLED_SHARE = 0.1;
 
+  private final Duration initialDelay;
   private final long[] recentLatenciesNanos = new long[31];
   private long replyCount;
   private double hedgeBudget = MAX_HEDGE_BURST;
   private double throttledShare;
 
+  HedgePolicy(Duration initialDelay) {
+    this.initialDelay = initialDelay;
+  }
+
   /** Returns how long to wait for a reply before sending a duplicate. */
   synchronized long getDelayNanos() {
     int count = (int) Math.min(replyCount, recentLatenciesNanos.length);
     if (count == 0) {
-      return INITIAL_DELAY_NANOS;
+      return initialDelay.toNanos();
     }
     long[] sorted = Arrays.copyOf(recentLatenciesNanos, count);
     Arrays.sort(sorted);

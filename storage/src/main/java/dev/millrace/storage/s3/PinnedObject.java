@@ -29,7 +29,7 @@ final class PinnedObject {
   }
 
   boolean isThrottled() {
-    return storage.reads.isThrottled();
+    return HedgePolicy.READS.isThrottled();
   }
 
   /** Returns the body of a range that is not empty. The reply is checked, as is the request. */
@@ -46,7 +46,8 @@ final class PinnedObject {
             .build();
     ResponseInputStream<GetObjectResponse> body;
     try {
-      body = S3Requests.sendHedged(path, storage.reads, () -> storage.client.getObject(request));
+      body =
+          S3Requests.sendHedged(path, HedgePolicy.READS, () -> storage.client.getObject(request));
     } catch (PathNotFoundException _) {
       throw new InputChangedException(path, "it no longer exists");
     } catch (PathExistsException _) {

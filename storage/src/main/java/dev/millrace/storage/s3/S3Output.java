@@ -13,13 +13,17 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.CreateMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 
 /**
@@ -46,6 +50,7 @@ final class S3Output extends StorageOutput {
   private byte[] buffer = {};
   private int bufferedBytes;
   private boolean isClosed;
+  private volatile boolean usesKms;
 
   S3Output(S3Storage storage, StoragePath path) {
     this.storage = storage;
@@ -125,7 +130,8 @@ final class S3Output extends StorageOutput {
     String checksum = computeChecksum(content, length);
     S3Requests.sendHedged(
         path,
-        length <= MAX_SMALL_OBJECT_BYTES ? storage.smallWrites : storage.largeWrites,
+        HedgePolicy.WRITES,
+        length,
         () ->
             storage.client.putObject(
                 put ->
@@ -153,38 +159,53 @@ final class S3Output extends StorageOutput {
     bufferedBytes = 0;
   }
 
-  /** Not hedged, because the duplicate would remain as an upload of its own. */
+  /** Keeps the first of the uploads that duplicate requests create. */
   private String createUpload() throws StorageException {
-    return S3Requests.send(
-            path,
-            () ->
-                storage.client.createMultipartUpload(
-                    create ->
-                        create
-                            .bucket(bucket)
-                            .key(key)
-                            .metadata(Map.of(NONCE_KEY, nonce))
-                            .checksumAlgorithm(ChecksumAlgorithm.CRC32_C)))
-        .uploadId();
+    var firstId = new AtomicReference<@Nullable String>();
+    return S3Requests.sendHedged(
+        path,
+        HedgePolicy.WRITES,
+        () -> {
+          CreateMultipartUploadResponse upload =
+              storage.client.createMultipartUpload(
+                  create ->
+                      create
+                          .bucket(bucket)
+                          .key(key)
+                          .metadata(Map.of(NONCE_KEY, nonce))
+                          .checksumAlgorithm(ChecksumAlgorithm.CRC32_C));
+          usesKms = String.valueOf(upload.serverSideEncryptionAsString()).contains("kms");
+          String otherId = firstId.compareAndExchange(null, upload.uploadId());
+          if (otherId == null) {
+            return upload.uploadId();
+          }
+          S3Requests.THREADS.execute(
+              () -> abortUpload(CompletableFuture.completedFuture(upload.uploadId())));
+          return otherId;
+        });
   }
 
   private CompletedPart uploadPart(String id, int number, byte[] content, int length)
       throws StorageException {
     String checksum = computeChecksum(content, length);
-    // Not hedged: under SSE-KMS a duplicate gets another ETag, which would fail the completion.
+    Supplier<String> request =
+        () ->
+            storage
+                .client
+                .uploadPart(
+                    part ->
+                        part.bucket(bucket)
+                            .key(key)
+                            .uploadId(id)
+                            .partNumber(number)
+                            .checksumCRC32C(checksum),
+                    createBody(content, length))
+                .eTag();
+    // Under SSE-KMS a late duplicate would change the part's ETag, and so fail the completion.
     String entityTag =
-        S3Requests.send(
-                path,
-                () ->
-                    storage.client.uploadPart(
-                        part ->
-                            part.bucket(bucket)
-                                .key(key)
-                                .uploadId(id)
-                                .partNumber(number)
-                                .checksumCRC32C(checksum),
-                        createBody(content, length)))
-            .eTag();
+        usesKms
+            ? S3Requests.send(path, request::get)
+            : S3Requests.sendHedged(path, HedgePolicy.WRITES, length, request);
     return CompletedPart.builder()
         .partNumber(number)
         .eTag(entityTag)
@@ -192,6 +213,7 @@ final class S3Output extends StorageOutput {
         .build();
   }
 
+  /** The completion is not hedged, because a conflict with its duplicate could end the upload. */
   private void completeUpload(String id) throws StorageException {
     startPart();
     List<CompletedPart> completed = new ArrayList<>();

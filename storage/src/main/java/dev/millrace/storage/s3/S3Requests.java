@@ -38,17 +38,30 @@ final class S3Requests {
   private static final int MAX_THROTTLED_TRY_COUNT = 26;
 
   static final int MAX_TRY_COUNT = 8;
+  private static final long NANOS_PER_BODY_BYTE = 15;
   private static final long MIN_BACKOFF_MILLIS = 25;
   private static final long MAX_BACKOFF_MILLIS = 2_000;
   private static final Set<String> TRANSIENT_ERROR_CODES =
-      Set.of("RequestTimeout", "ExpiredToken", "InternalError", "SlowDown", "BadDigest");
+      Set.of(
+          "RequestTimeout",
+          "ExpiredToken",
+          "InternalError",
+          "SlowDown",
+          "BadDigest",
+          "InvalidPart");
 
   private S3Requests() {}
 
   /** Sends {@code request} until it gets a definite answer, and duplicates a late one. */
   static <T> T sendHedged(StoragePath path, HedgePolicy policy, Supplier<T> request)
       throws StorageException {
-    return send(path, () -> raceDuplicates(path, policy, request));
+    return sendHedged(path, policy, 0, request);
+  }
+
+  /** Allows for the time in which a body of {@code bodyBytes} is sent. */
+  static <T> T sendHedged(StoragePath path, HedgePolicy policy, long bodyBytes, Supplier<T> request)
+      throws StorageException {
+    return send(path, () -> raceDuplicates(path, policy, bodyBytes * NANOS_PER_BODY_BYTE, request));
   }
 
   /** A request that may wait for another thread. */
@@ -103,7 +116,8 @@ final class S3Requests {
   }
 
   /** Returns the first success or definite error, or else the last error. */
-  private static <T> T raceDuplicates(StoragePath path, HedgePolicy policy, Supplier<T> request)
+  private static <T> T raceDuplicates(
+      StoragePath path, HedgePolicy policy, long transferNanos, Supplier<T> request)
       throws StorageException {
     var result = new CompletableFuture<T>();
     var runningCount = new AtomicInteger(1);
@@ -112,14 +126,14 @@ final class S3Requests {
           long startNanos = System.nanoTime();
           try {
             T response = request.get();
-            policy.recordReply(System.nanoTime() - startNanos);
+            policy.recordReply(Math.max(0, System.nanoTime() - startNanos - transferNanos));
             if (!result.complete(response) && response instanceof Abortable body) {
               body.abort();
             }
           } catch (RuntimeException | Error e) {
             boolean isDefinite = e instanceof S3Exception reply && !isTransient(reply);
             if (isDefinite) {
-              policy.recordReply(System.nanoTime() - startNanos);
+              policy.recordReply(Math.max(0, System.nanoTime() - startNanos - transferNanos));
             } else if (isThrottling(e)) {
               policy.recordThrottling();
             }
@@ -129,7 +143,7 @@ final class S3Requests {
           }
         };
     THREADS.execute(copy);
-    Duration delay = Duration.ofNanos(policy.getDelayNanos());
+    Duration delay = Duration.ofNanos(policy.getDelayNanos() + 2 * transferNanos);
     for (; !isDoneWithin(result, delay); delay = delay.multipliedBy(2)) {
       if (policy.tryAcquireHedge()) {
         runningCount.incrementAndGet();
@@ -155,11 +169,15 @@ final class S3Requests {
         && (reply.statusCode() == 503 || reply.statusCode() == 429);
   }
 
-  /** 409 is a conflict between conditional writes, and a 200 can carry an error. */
+  /**
+   * 409 is a conflict between conditional writes, and a 200 can carry an error. The reply to a HEAD
+   * has no error code, so its 400 may mean an expired token.
+   */
   private static boolean isTransient(S3Exception reply) {
     int status = reply.statusCode();
     return (status >= 500 && status != 501)
         || Set.of(200, 408, 409, 429).contains(status)
+        || (status == 400 && getErrorCode(reply).isEmpty())
         || TRANSIENT_ERROR_CODES.contains(getErrorCode(reply));
   }
 

@@ -42,10 +42,6 @@ public final class S3Storage implements ObjectStore {
   private static final int PAGE_KEY_COUNT = 1_000;
 
   final S3Client client;
-  final HedgePolicy reads = new HedgePolicy();
-  final HedgePolicy smallWrites = new HedgePolicy();
-  final HedgePolicy largeWrites = new HedgePolicy();
-  private final HedgePolicy listings = new HedgePolicy();
   private final Map<InputFile, S3RangeStream> prefetchedStreams = new ConcurrentHashMap<>();
   private volatile TransferMeter meter = new TransferMeter();
 
@@ -67,11 +63,15 @@ public final class S3Storage implements ObjectStore {
                   head ->
                       describeFile(path, head.eTag(), head.contentLength(), head.lastModified()));
     } catch (StorageException e) {
-      // A policy for PREFIX/* does not cover the key PREFIX.
-      if (e.isPermissionDenied() && isDirectory(path)) {
+      // Under a policy for PREFIX/*, the key PREFIX and absent keys get 403, but listings work.
+      if (!e.isPermissionDenied()) {
+        throw e;
+      } else if (isDirectory(path)) {
         return Optional.of(describeDirectory(path));
+      } else if (mayBeListed(path)) {
+        throw e;
       }
-      throw e;
+      return Optional.empty();
     }
     // Some tools mark a directory with an empty object of its name.
     return (file.isEmpty() || file.get().length() == 0) && isDirectory(path)
@@ -144,7 +144,7 @@ public final class S3Storage implements ObjectStore {
   public byte[] readFile(StoragePath file) throws StorageException {
     return S3Requests.sendHedged(
             file,
-            reads,
+            HedgePolicy.READS,
             () -> client.getObjectAsBytes(get -> get.bucket(file.authority()).key(getKey(file))))
         .asByteArrayUnsafe();
   }
@@ -232,7 +232,7 @@ public final class S3Storage implements ObjectStore {
       return Optional.of(
           S3Requests.sendHedged(
               path,
-              reads,
+              HedgePolicy.READS,
               () -> client.headObject(head -> head.bucket(path.authority()).key(getKey(path)))));
     } catch (PathNotFoundException _) {
       return Optional.empty();
@@ -259,11 +259,18 @@ public final class S3Storage implements ObjectStore {
         || Boolean.TRUE.equals(page.isTruncated());
   }
 
+  private boolean mayBeListed(StoragePath file) throws StorageException {
+    ListObjectsV2Response page =
+        listPage(file, createListing(file).prefix(getKey(file)).delimiter("/"));
+    return Boolean.TRUE.equals(page.isTruncated())
+        || page.contents().stream().anyMatch(object -> object.key().equals(getKey(file)));
+  }
+
   private void deleteObject(StoragePath path, String key) throws StorageException {
     try {
       S3Requests.sendHedged(
           path,
-          smallWrites,
+          HedgePolicy.WRITES,
           () -> client.deleteObject(delete -> delete.bucket(path.authority()).key(key)));
     } catch (PathNotFoundException _) {
       // AWS answers 204 instead.
@@ -290,7 +297,8 @@ public final class S3Storage implements ObjectStore {
   private ListObjectsV2Response listPage(
       StoragePath directory, ListObjectsV2Request.Builder builder) throws StorageException {
     ListObjectsV2Request request = builder.build();
-    return S3Requests.sendHedged(directory, listings, () -> client.listObjectsV2(request));
+    return S3Requests.sendHedged(
+        directory, HedgePolicy.LISTINGS, () -> client.listObjectsV2(request));
   }
 
   /** XML cannot carry every key, so the reply is URL-encoded. The SDK decodes it. */

@@ -24,6 +24,7 @@ import dev.millrace.testsupport.s3.SeaweedServer;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,8 +32,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -145,40 +148,41 @@ class S3StorageTest {
     }
   }
 
+  /** No timeout can end the first call, because it has no socket. */
   @Test
   void unansweredRequestIsHedged() throws Exception {
-    storage.publishFile(file, "content".getBytes(UTF_8));
-    var requestCount = new AtomicInteger();
-    var release = new CountDownLatch(1);
-    proxy.setPolicy(
-        _ -> {
-          if (requestCount.getAndIncrement() == 0) {
-            release.await();
-          }
-          return Fault.NONE;
-        });
-    var policy = new HedgePolicy();
-    var firstCall = new AtomicInteger();
+    var callCount = new AtomicInteger();
+    var firstReply = new CompletableFuture<String>();
 
-    // Without a socket, no timeout can end the first call.
     String reply =
         S3Requests.sendHedged(
             file,
-            policy,
-            () -> {
-              while (firstCall.getAndIncrement() == 0 && release.getCount() > 0) {
-                try {
-                  release.await();
-                } catch (InterruptedException e) {
-                  throw new IllegalStateException(e);
-                }
-              }
-              return "reply";
-            });
+            new HedgePolicy(Duration.ofMillis(1)),
+            () -> callCount.getAndIncrement() == 0 ? firstReply.join() : "duplicate");
 
-    assertThat(reply).isEqualTo("reply");
-    assertThat(readPinned(new InputFile(file, "", 7, 0))).isEqualTo("content");
-    release.countDown();
+    assertThat(reply).isEqualTo("duplicate");
+    firstReply.complete("late");
+  }
+
+  @Test
+  void lateDuplicatesOfPartsLeaveTheObjectIntact() throws Exception {
+    byte[] content = createContent(9 << 20);
+    var release = new CountDownLatch(1);
+    var isFirst = new AtomicBoolean(true);
+    proxy.setPolicy(
+        request -> {
+          if (request.getTarget().contains("partNumber=1") && isFirst.getAndSet(false)) {
+            release.await();
+          } else if (request.getMethod().equals("POST")
+              && request.getTarget().contains("uploadId")) {
+            release.countDown();
+          }
+          return Fault.NONE;
+        });
+
+    storage.publishFile(file, content);
+
+    assertThat(Arrays.mismatch(storage.readFile(file), content)).isEqualTo(-1);
   }
 
   @Test

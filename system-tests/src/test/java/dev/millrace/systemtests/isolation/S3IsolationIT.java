@@ -36,7 +36,8 @@ class S3IsolationIT {
     for (String name : List.of("bin", "conf", "lib")) {
       runTool("cp", "-R", Cli.DISTRIBUTION.resolve(name), installation);
     }
-    Path cluster = directory.resolve("cluster");
+    Path cluster = Files.createDirectory(directory.resolve("cluster"));
+    runTool("chmod", "755", cluster);
     try (var accounts = new TestAccounts();
         var server = new SeaweedServer(directory.resolve("s3"), LoopbackPorts::allocatePort);
         var proxy = new FaultProxy(server.getPort());
@@ -63,8 +64,7 @@ class S3IsolationIT {
       start.environment().put("MILLRACE_AOT", "off");
       try {
         Cli.runProcess(start).requireSuccess();
-        runTool(
-            "chmod", "755", cluster, cluster.resolve("nodes"), cluster.resolve("nodes/worker-0"));
+
         String ana =
             createUser(
                 accounts, "ana", SeaweedServer.USER_ACCESS_KEY, SeaweedServer.USER_SECRET_KEY);

@@ -65,6 +65,9 @@ public final class ObjectLogStore implements LogStore {
     if (hasLog()) {
       return;
     }
+    if (root.authority().endsWith("--x-s3")) { // See findFloor.
+      throw new StorageException(root + " is in a directory bucket, whose listings have no order");
+    }
     writeProbe(start.generationNonce());
     publishOrConfirm(getLocation(start), firstBatch);
     try {
