@@ -1,0 +1,47 @@
+package dev.millrace.table.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.google.protobuf.ByteString;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CatalogSettingsTest {
+  private static final CatalogSettings ISOLATED =
+      new CatalogSettings(
+          Map.of("catalog.lake.uri", "https://lake.test", "catalog.lake.credential", "id:cluster"),
+          false,
+          _ -> Map.of());
+
+  @ParameterizedTest
+  @CsvSource({
+    "io-impl, secret.Class",
+    "rest.auth.type, secret.Class",
+    "token, env:secret",
+    "uri, https://user:secret@lake.test",
+    "uri, jdbc:postgresql://lake.test/db?socketFactory=secret.Class",
+    "uri, jdbc:sqlite::resource:secret",
+    "uri, jdbc:sqlite:/secret.db"
+  })
+  void refusesOptionsThatActWithTheCoordinatorsRights(String key, String value) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> resolveProperties(Map.of("catalog.lake." + key, value)))
+        .withMessageNotContaining("secret");
+  }
+
+  @Test
+  void withholdsTheClustersCredentialsFromAJobThatSetsAnOption() {
+    assertThat(resolveProperties(Map.of())).containsEntry("credential", "id:cluster");
+    assertThat(resolveProperties(Map.of("catalog.lake.oauth2-server-uri", "https://other.test")))
+        .containsOnlyKeys("uri", "oauth2-server-uri");
+    assertThat(resolveProperties(Map.of("catalog.lake.uri", "https://other.test")))
+        .containsOnlyKeys("uri");
+  }
+
+  private static Map<String, String> resolveProperties(Map<String, String> jobSettings) {
+    return ISOLATED.resolveProperties("lake", jobSettings, ByteString.EMPTY);
+  }
+}

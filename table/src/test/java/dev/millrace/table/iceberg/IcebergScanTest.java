@@ -1,0 +1,132 @@
+package dev.millrace.table.iceberg;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.protocol.log.JobEnded;
+import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.storage.StorageException;
+import dev.millrace.table.JobPlanner;
+import dev.millrace.table.TableScan;
+import dev.millrace.table.manifest.InputManifest;
+import dev.millrace.table.manifest.ListingScope;
+import dev.millrace.table.predicate.RowPredicate;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.Table;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class IcebergScanTest {
+  private static final JobRequest REQUEST =
+      JobRequest.newBuilder().addInputUris(TestLake.TABLE_URI).build();
+
+  private TestLake lake;
+  private TableScan scan;
+
+  @BeforeEach
+  void createTable(@TempDir Path directory) throws IOException {
+    lake = new TestLake(directory);
+    lake.createTable();
+    for (Object day : List.of(1, 2, "null")) {
+      lake.appendFile("day" + day, day);
+    }
+    scan = new IcebergScan(lake.storage, lake.createSettings(lake.databaseUri), REQUEST);
+  }
+
+  @AfterEach
+  void closeCatalog() {
+    lake.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "DAY < 2; day1",
+        "day <> 1; day2",
+        "day IS NULL; daynull",
+        "day = '2' AND other = 1; day2",
+        "day > 7; ",
+        "day = 1 OR other = 1; day1 day2 daynull",
+        "NOT day >= 1.5; day1 day2 daynull",
+        "day < 3000000000; day1 day2 daynull"
+      })
+  void prunesOnlyFilesThatCannotMatch(String predicate, String expected) throws IOException {
+    InputManifest manifest =
+        scan.pinInputs(
+            REQUEST.getInputUrisList(), false, RowPredicate.parse(predicate), new ListingScope());
+
+    assertThat(listNames(manifest))
+        .containsExactly(expected == null ? new String[0] : expected.split(" "));
+    assertThat(manifest.prunedFileCount()).isEqualTo(3 - manifest.files().size());
+  }
+
+  @Test
+  void restoresThePinnedSnapshotAndSchema() throws IOException {
+    InputManifest pinned = scan.pinUnion(REQUEST, new ListingScope());
+    JobPlan.Builder plan =
+        JobPlanner.planJob(scan, REQUEST, pinned, new ListingScope()).toBuilder();
+    pinned
+        .files()
+        .forEach(
+            file ->
+                plan.getPipelineBuilder().addInputFilesBuilder().setUri(file.path().toString()));
+    var job = JobEnded.newBuilder();
+    job.getSubmissionBuilder().setRequest(REQUEST).setPlan(plan);
+    assertThat(scan.isUnchanged(job.build(), new ListingScope())).isTrue();
+
+    lake.loadTable().updateSchema().renameColumn("day", "date").commit();
+    assertThat(scan.isUnchanged(job.build(), new ListingScope())).isFalse();
+    lake.appendFile("later", 3);
+    assertThat(scan.restoreInput(REQUEST, plan.build(), new ListingScope()).union().files())
+        .isEqualTo(pinned.files());
+
+    lake.expireSnapshots();
+    assertThatThrownBy(() -> scan.restoreInput(REQUEST, plan.build(), new ListingScope()))
+        .hasMessageContaining("may have expired");
+  }
+
+  @Test
+  void readsATableBesideFilesButNoFileTwice() throws IOException {
+    String other = Files.writeString(lake.directory.resolve("day15"), "").toString();
+    assertThat(listNames(pinInputs(TestLake.TABLE_URI, other, TestLake.TABLE_URI)))
+        .containsExactly("day1", "day15", "day2", "daynull");
+
+    long snapshotId = lake.loadTable().currentSnapshot().parentId();
+    assertThatThrownBy(() -> pinInputs(TestLake.TABLE_URI, TestLake.TABLE_URI + "@" + snapshotId))
+        .hasMessageContaining("would count twice");
+  }
+
+  @Test
+  void refusesByName() {
+    assertThatThrownBy(() -> pinInputs("iceberg:lake.db.absent"))
+        .isExactlyInstanceOf(StorageException.class)
+        .hasMessage("Table lake.db.absent does not exist");
+    assertThatThrownBy(() -> pinInputs(TestLake.TABLE_URI + ".files"))
+        .hasMessageContaining("metadata table");
+
+    Table table = lake.loadTable();
+    var file = DataFiles.builder(table.spec()).withPath("/rows.orc").withPartitionPath("day=1");
+    table.newAppend().appendFile(file.withFileSizeInBytes(1).withRecordCount(1).build()).commit();
+    assertThatThrownBy(() -> pinInputs(TestLake.TABLE_URI)).hasMessageContaining("ORC file");
+  }
+
+  private InputManifest pinInputs(String... uris) throws StorageException {
+    return scan.pinInputs(List.of(uris), false, new ListingScope());
+  }
+
+  private static List<String> listNames(InputManifest manifest) {
+    return manifest.files().stream()
+        .map(file -> file.path().getName().replace(".parquet", ""))
+        .toList();
+  }
+}
