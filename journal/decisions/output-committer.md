@@ -26,30 +26,4 @@ It does not use the interface. It already shares the checks, the preparation and
 serves competing attempts and leaders, which one process lacks, and the runner's own part replaces the log with a watchdog and a swap marker. To write to a catalog, it would have to report its files
 as winners of round 0 and call the interface.
 
-## A commit to Iceberg
-
-This is a walk-through on paper. Nothing of it is built.
-
-| Step | Method |
-|---|---|
-| Refuse an unsuitable table, or a job ID that it already has | `planOutput`. The output's URI names the table, and so reserves it among this cluster's jobs |
-| Log a job's prefix before writing to it | `planStaging` makes the prefix the staging URI, which is logged before `prepareOutput` |
-| Pin the table's UUID and the base snapshot | The handle of `prepareOutput` |
-| Delete losers at once | `sweepAttemptFiles` |
-| 1. Log the winners, the base snapshot and the decision | `assembleOutput` verifies the objects, and writes the round's manifest if it is absent. Its handle adds the manifest to the plan's, and is logged with the decision |
-| 2. Commit with the job's UUID in the summary, validating from the base | `commitOutput`. A conflict is a permanent failure, which leads to the abort |
-| 3. After an exception or a takeover, search the ancestry | The start of `commitOutput`, which the core repeats after an outage and on a successor. `resolveOutcome` does it for a restored log |
-| 4. Fence late requests with an empty snapshot before reporting a failure | `abortCommit`. It returns Committed if it finds the job's snapshot, and the core reports nothing until it has an answer |
-| 5. Report `UNKNOWN` if the ancestry no longer reaches the base | StagingMissing from `abortCommit`, or Unverifiable from `resolveOutcome` |
-| Repeat a job ID | `compareOutput`, with the handle in the job's record |
-| A pipeline's stage results | `assembleOutput`, `finishStage` and `verifyFinishedStages`, on objects that stay where they are |
-
-`RoutingCoordinatorStorage` chooses the committer and the `PathProbe`. Five things need more than an implementation:
-
-- **The choice.** `getCommitter` has no URI yet. The committer that it returns must dispatch by the output's URI, and for a sweep by the staging URI.
-- **Step 5 on the deciding leader.** The core takes StagingMissing for an unknown outcome only if a predecessor decided. A catalog's lost reply needs that on any leader, so `CommitSequence` needs a
-  branch that ends the job as `UNKNOWN` if an abort returns Unverifiable.
-- **`deleteStaging` is not told the outcome,** and a sweep has only the staging URI. Committed files stay below that prefix, so the committer must keep its own evidence there, and delete a round's files
-  only after a proven abort.
-- **Column statistics** must reach the committer, in `StagedFile` or in an object beside each file.
-- **Readers find a stage's result by listing** `output/` of its directory (`PipelinePlanner.locateResult`). Objects that do not move need a manifest there.
+`IcebergCommitter` is the second implementation; see [its decision](iceberg-commit.md).

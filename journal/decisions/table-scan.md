@@ -29,7 +29,7 @@ The coordinator reads no mount or inode from it. Its retries ask only `PinnedInp
 
 ## How S3 and Iceberg map to it
 
-Neither is built. This is a walk through their designs, not a test.
+This walk through their designs preceded both. As built, `IcebergScan` passes its merged listing to a `DirectoryScan`, and `bindRequest` gives it a job's catalogs.
 
 | Step | S3 prefix | Iceberg table |
 |---|---|---|

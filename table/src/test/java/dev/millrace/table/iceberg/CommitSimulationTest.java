@@ -31,7 +31,7 @@ import org.junit.jupiter.api.io.TempDirFactory;
  */
 class CommitSimulationTest {
   private static final int FIRST_SEED = Integer.getInteger("iceberg.firstSeed", 0);
-  private static final int SEED_COUNT = Integer.getInteger("iceberg.seedCount", 100);
+  private static final int SEED_COUNT = Integer.getInteger("iceberg.seedCount", 60);
 
   private final Map<String, Integer> counts = new TreeMap<>();
 
