@@ -15,24 +15,28 @@ content, and the reader, which knows the versions, decides whether that matters.
 Two storage calls differ from before. The sync of the log's directory before a takeover is now part of the fence, and is retried with it. A batch of a pending generation no longer opens the current
 generation's first batch afterwards: nobody reads it before the seal, which still makes that check. No time was measured.
 
-## A log on S3
+## The log on S3
 
-This is a walk-through on paper. Nothing of it is built, and this form, with generations, has not been model-checked.
+`ObjectLogStore` uses only put-if-absent, listing and deletion. The *floor* is the highest key below `floors/`, and names the oldest generation that is complete.
 
-Keys are `log/GENERATION-NONCE/batch-INDEX`. The *floor* is the highest key `floor-GENERATION-NONCE`, and names the oldest generation that is complete.
-
-| Step | Method | On S3 |
+| Safeguard | Method | Without it |
 |---|---|---|
-| Append | `publishBatch`, `publishPendingBatch` | PUT with `If-None-Match: *`. After a 412, read the object and compare: the content includes the leader's nonce. The writer repeats the call after a timeout or a 409 |
-| 1. Publish the floor before deleting below it | `deleteObsoleteGenerations` | PUT the floor, and only then list and delete |
-| 2. Never delete a leader's first batch | `publishFence` | PUT a marker key before the batch. Deletion spares marked batches, so the predecessor's next PUT always fails |
-| 3. Check the floor after the first batch | `isSuperseded` | The floor is above the fence's generation. The reader then gives up the takeover |
-| Start a replay | `findStart` | The floor, or else the origin |
-| Recheck the floor after a replay | `followSeal`, `requireGeneration` | Both fail if the floor is above the generation that was just read |
-| Switch generations | `createPendingGeneration`, `activateGeneration` | Nothing: the seal alone decides |
-| Permissions and plain copies | `restrictAccess`, `isCopyLossy`, `markEmptyBatch` | Nothing |
+| The floor is raised before anything below it is deleted | `deleteObsoleteGenerations` | A reader could not tell a deleted batch from a lost one |
+| A fence has a marker, written first, and is never deleted | `publishFence` | The paused predecessor writes the deleted index again, and confirms it. Found by seed 0 |
+| A candidate checks the floor after its fence | `isSuperseded` | A stale candidate fences a deleted index, and leads. Seed 47 |
+| A reader checks the floor at a seal | `followSeal` | It takes a stale candidate's fence for the real batch, and goes on in a generation above the floor without those records. Seed 928 |
+| A reader checks the floor at the end of a replay | `requireGeneration` | It takes a deleted batch for the end of the log. Seed 1 |
 
-A check at the end of a replay alone is not enough. A stale candidate can put its fence at a deleted index, and a slow reader would take it for the real batch, reach the seal, and end in a generation
-above the floor. `followSeal` therefore gets the seal's position.
+Every batch has its leader's nonce, so a writer that gets 412 reads the batch to learn whether an earlier try of its own succeeded. The deletion lists the batches and then the markers: a listing is no snapshot, but a
+marker precedes its batch. For the same reason floors have fixed-width names. An ascending listing that misses a deleted floor must still reach its successor. Directory buckets list in no order, and are refused.
 
-`RoutingCoordinatorStorage` chooses the store by the state directory's scheme, and must then also ask that store whether a log exists.
+`ObjectLogFencingTest` runs the real reader and writer of four coordinators, one storage step at a time. Nodes pause across compactions, requests and replies are lost, writes and deletions take effect again at any later time,
+and listings interleave with other steps. All confirmed and replayed sequences must be prefixes of one history. It also removes each safeguard, and demands a violation. The real store passes 1,000 seeds of 1,500 steps in each build.
+It is a seeded search, not an exhaustive one. `S3ClusterIT` pauses a leader, kills its successor and then kills SeaweedFS, under one job.
+
+| Choice | Reason |
+|---|---|
+| The takeover timeout stays 3 s, not the 10 s first proposed | A late PUT is duplicated after about 100 ms, so a delay of 2 s does not silence the leader |
+| A reader lists the generation after eight batches in a row | It needs two GETs for a batch that took the leader one PUT, so it would never catch up with a busy leader. Found by reading, not measured |
+| A standby lists the floors at each poll, about $3 a day on AWS by its list price | A key for each retired generation would need only a GET, but could never be deleted |
+| A new log first probes `If-None-Match` | On a server that ignores it, two leaders would both be confirmed |

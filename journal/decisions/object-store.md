@@ -22,20 +22,7 @@ with a transfer that copies.
 
 One call differs from before: on `file:`, adoption now links and unlinks, as an upload does, so it keeps a leader's own file instead of replacing it. On HDFS it always did. No time was measured.
 
-## Input on S3
-
-This is a walk-through on paper.
-
-| Need | Where |
-|---|---|
-| Pin the key, the length and the ETag or version ID | `FileStatus.fileId`, which `InputFile` and the log carry as opaque text |
-| `If-Match` on every range, retry and hedge | `openPinnedFile` gets the `InputFile`, and `PinnedFile.openRanges` all ranges at once, so it can read ahead |
-| A 412 or 404 fails the job | `InputChangedException` |
-| Throttling spends no attempt | `StorageUnavailableException`, after the store's own back-off |
-| Paged listings | Inside `listDirectory`. Repeating a listing until it is stable belongs to the scan |
-| Wiring | The scheme in `StoragePath`, and a case in `RoutingStorage` for the methods of `ObjectStore`. Its other methods refuse a scheme that is no file system |
-
-`InputFile.verifyUnchanged` also compares the current object after a read. A store that pins version IDs, so that an overwrite does no harm, has to take over that check.
+[S3 input](s3-input.md) describes the implementation for S3.
 
 **Still on a file system.** A task that writes a partition of a directory compares it with the table, through announcements and canonical paths (`SchemaCheck`, `BackfillTable`). The sequential runner
 creates and renames its directories itself.
