@@ -76,7 +76,7 @@ public final class SplitInput implements InputSource, AutoCloseable {
     if (InputOption.WHERE.findValue(settings).isPresent()) {
       throw new TaskFailure(
           TaskFailure.Kind.INVALID_JOB,
-          "--where needs a typed input, but the job reads %s as lines; map a record in Java, or declare COLUMNS in Python"
+          "--where needs a typed input, but the job reads %s as lines; map a record in Java, or declare INPUT_COLUMNS in Python"
               .formatted(InputOption.findSelectedInput(settings).orElse("its input")));
     }
   }
