@@ -35,10 +35,9 @@ final class KeyWords {
 
   final long[][] columns = new long[MAX_WORD_COUNT][MAX_KEY_COUNT];
   final long[] hashes = new long[MAX_KEY_COUNT];
-  private final int[] starts = new int[MAX_KEY_COUNT];
-
-  /** The lengths, truncated to the bytes that the words hold. */
-  private final int[] lengths = new int[MAX_KEY_COUNT];
+  
+  /** A key's offset above the index in {@link #MASKS} of its first word. */
+  private final long[] ranges = new long[MAX_KEY_COUNT];
 
   /** Returns the length from which a key of {@code wordCount} words is long. */
   static int getLongKeyBytes(int wordCount) {
@@ -48,56 +47,63 @@ final class KeyWords {
   /** Starts a chunk of {@code count} records from {@code start}; returns how many keys are long. */
   int measureKeys(RecordBatch batch, int start, int count, int wordCount) {
     int[] offsets = hoistNullCheck(batch.getOffsets());
-    hoistNullCheck(starts);
-    hoistNullCheck(lengths);
-    hoistNullCheck(hashes);
-
-    int maxLength = getLongKeyBytes(wordCount) - 1;
+    hoistNullCheck(ranges); hoistNullCheck(hashes); int maxLength = getLongKeyBytes(wordCount) - 1;
     int longKeyCount = 0;
     for (int index = 0; index < count; index++) {
       int offset = offsets[2 * (start + index)];
       int length = offsets[2 * (start + index) + 1] - offset;
-      starts[index] = offset;
-      lengths[index] = length;
-      // No key has the tag 0, which marks an empty slot's entry.
-      hashes[index] = (length + 1L) << LENGTH_SHIFT;
+      // No key has the tag 0, which marks an empty slot's row.
+      long tag = length + 1L;
       if (length > maxLength) {
-        lengths[index] = maxLength;
-        hashes[index] = -1L << LENGTH_SHIFT;
+        length = maxLength;
+        tag = -1;
         longKeyCount++;
       }
+      ranges[index] = (long) offset << Integer.SIZE | (MAX_BYTES + length);
+      hashes[index] = tag << LENGTH_SHIFT;
     }
     return longKeyCount;
   }
 
   /** Fills {@link #columns} and {@link #hashes} for the measured keys. */
   void loadWords(byte[] bytes, int count, int wordCount) {
-    int last = wordCount - 1;
-    loadColumn(bytes, count, columns[last], last * Long.BYTES, -1);
-    for (int word = 0; word < last; word++) {
-      loadColumn(bytes, count, columns[word], word * Long.BYTES, 0);
+    for (int word = 0; word < wordCount; word++) {
+      loadColumn(bytes, ranges, count, columns[word], word * Long.BYTES);
+    }
+    addTags(columns[wordCount - 1], hashes, count);
+    for (int word = 0; word < wordCount; word++) {
+      hashColumn(columns[word], hashes, count);
     }
   }
 
-  /** The last column is loaded first, with a {@code tagMask} that admits the length. */
-  private void loadColumn(byte[] bytes, int count, long[] column, int depth, long tagMask) {
+  private static void loadColumn(byte[] bytes, long[] ranges, int count, long[] column, int depth) {
     hoistNullCheck(bytes);
-    hoistNullCheck(starts);
-    hoistNullCheck(lengths);
-    hoistNullCheck(hashes);
+    hoistNullCheck(ranges);
     hoistNullCheck(column);
-
     for (int index = 0; index < count; index++) {
-      long word =
-          ByteArrays.getLong(bytes, starts[index] + depth)
-              & MASKS[(lengths[index] + (MAX_BYTES - depth)) & (2 * MAX_BYTES - 1)];
-      column[index] = word | (hashes[index] & tagMask);
-      hashes[index] = mixWord(word ^ hashes[index]);
+      long range = ranges[index];
+      column[index] =
+          ByteArrays.getLong(bytes, (int) (range >>> Integer.SIZE) + depth)
+              & MASKS[((int) range - depth) & (2 * MAX_BYTES - 1)];
     }
   }
 
-  private static long mixWord(long word) {
-    long multiplier = 0x9E3779B97F4A7C15L;
-    return Math.multiplyHigh(word, multiplier) ^ (word * multiplier);
+  private static void addTags(long[] column, long[] tags, int count) {
+    hoistNullCheck(column);
+    hoistNullCheck(tags);
+    for (int index = 0; index < count; index++) {
+      column[index] |= tags[index];
+    }
+  }
+
+  /** C2 vectorizes this loop. */
+  private static void hashColumn(long[] column, long[] hashes, int count) {
+    hoistNullCheck(column);
+    hoistNullCheck(hashes);
+    for (int index = 0; index < count; index++) {
+      long hash = (hashes[index] ^ column[index]) * 0x9E3779B97F4A7C15L;
+      hash = (hash ^ (hash >>> Integer.SIZE)) * 0xC2B2AE3D27D4EB4FL;
+      hashes[index] = hash ^ (hash >>> Integer.SIZE);
+    }
   }
 }
