@@ -25,6 +25,8 @@ final class AggregateBuffer implements SortBuffer {
   /** This many rows stay in the processor's caches without prefetching. */
   private static final int MAX_CACHED_ROW_COUNT = 2048;
 
+  private static final int FOUND_ROW = -1;
+
   private final KeyEntries entries;
   private final KeySorter sorter;
   private final AggregateTable table;
@@ -157,33 +159,48 @@ final class AggregateBuffer implements SortBuffer {
   /** Returns how many of the chunk's records were added before memory was exhausted. */
   private int addValues(RecordBatch batch, int start, int count) {
     long[] lanes = batch.getLanes();
-    for (int index = 0; index < count; index++) {
-      index = folder.foldMatches(table.rows, rowOffsets, differences, lanes, start, index, count);
-      if (index < count && !tryAddRecord(batch, start + index, index)) {
-        return index;
+    int index = 0;
+    while ((index =
+            folder.foldMatches(table.rows, rowOffsets, differences, lanes, start, index, count))
+        < count) {
+      int slotIndex = findSlot(batch, start + index, index);
+      if (slotIndex != FOUND_ROW) {
+        if (!tryAddRecord(batch, start + index, index, slotIndex)) {
+          break;
+        }
+        index++;
       }
     }
-    return count;
+    return index;
   }
 
-  /** Folds a record into the row that has its key and room for its value, or into a new row. */
-  private boolean tryAddRecord(RecordBatch batch, int recordIndex, int index) {
+  /**
+   * Looks up a record that was not folded. Assigns it a row with its key that has not refused its
+   * value, and returns {@link #FOUND_ROW}, or else returns the slot for a new row.
+   */
+  private int findSlot(RecordBatch batch, int recordIndex, int index) {
     int[] slots = table.slots;
     int hash = (int) keys.hashes[index];
     int slotIndex = hash & (slots.length - 1);
     for (int probe = 1; slots[slotIndex] != AggregateTable.EMPTY_SLOT; probe++) {
       int offset = table.findRowOffset(slots[slotIndex], hash);
       if (offset > 0 && hasKeyWords(offset, index) && hasKeySuffix(offset, batch, recordIndex)) {
-        if (folder.tryFold(table.rows, offset, batch.getLanes(), recordIndex * laneCount)) {
-          return true;
+        if (differences[index] == 0 && rowOffsets[index] == offset) {
+          break;
         }
-        break;
+        rowOffsets[index] = offset;
+        differences[index] = 0;
+        return FOUND_ROW;
       }
       if (probe == AggregateTable.MAX_PROBE_COUNT) {
         break;
       }
       slotIndex = (slotIndex + 1) & (slots.length - 1);
     }
+    return slotIndex;
+  }
+
+  private boolean tryAddRecord(RecordBatch batch, int recordIndex, int index, int slotIndex) {
     if (!table.tryReserveRow()
         || entries.addEntry(
                 batch.getPartition(recordIndex),
@@ -194,7 +211,7 @@ final class AggregateBuffer implements SortBuffer {
             == PageArena.NO_ADDRESS) {
       return false;
     }
-    int offset = table.addRow(hash, slotIndex);
+    int offset = table.addRow((int) keys.hashes[index], slotIndex);
     long[] rows = table.rows;
     System.arraycopy(batch.getLanes(), recordIndex * laneCount, rows, offset, laneCount);
     for (int word = 0; word < table.wordCount; word++) {

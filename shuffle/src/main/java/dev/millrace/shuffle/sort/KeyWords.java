@@ -35,7 +35,7 @@ final class KeyWords {
 
   final long[][] columns = new long[MAX_WORD_COUNT][MAX_KEY_COUNT];
   final long[] hashes = new long[MAX_KEY_COUNT];
-  
+
   /** A key's offset above the index in {@link #MASKS} of its first word. */
   private final long[] ranges = new long[MAX_KEY_COUNT];
 
@@ -47,7 +47,9 @@ final class KeyWords {
   /** Starts a chunk of {@code count} records from {@code start}; returns how many keys are long. */
   int measureKeys(RecordBatch batch, int start, int count, int wordCount) {
     int[] offsets = hoistNullCheck(batch.getOffsets());
-    hoistNullCheck(ranges); hoistNullCheck(hashes); int maxLength = getLongKeyBytes(wordCount) - 1;
+    hoistNullCheck(ranges);
+    hoistNullCheck(hashes);
+    int maxLength = getLongKeyBytes(wordCount) - 1;
     int longKeyCount = 0;
     for (int index = 0; index < count; index++) {
       int offset = offsets[2 * (start + index)];

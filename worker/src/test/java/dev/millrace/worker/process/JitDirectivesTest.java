@@ -32,10 +32,14 @@ final class JitDirectivesTest {
   private static final String CLASS_SUFFIX = ".class";
 
   /** Classes that the engine defines at run time, by the names of their generators. */
-  private static final Map<String, Class<?>> GENERATORS_BY_CLASS =
+  private static final Map<String, String> GENERATORS_BY_CLASS =
       Map.of(
-          "dev.millrace.runtime.codec.GeneratedCodec", CodecGenerator.class,
-          "dev.millrace.runtime.codec.GeneratedFactory", RecordFactoryGenerator.class);
+          "dev.millrace.runtime.codec.GeneratedCodec",
+          CodecGenerator.class.getName(),
+          "dev.millrace.runtime.codec.GeneratedFactory",
+          RecordFactoryGenerator.class.getName(),
+          "dev.millrace.shuffle.aggregate.GeneratedFolder",
+          "dev.millrace.shuffle.aggregate.LaneFolderGenerator");
 
   @Test
   void everyDirectiveMatchesAMethod() throws IOException {
@@ -61,11 +65,10 @@ final class JitDirectivesTest {
 
   private static boolean hasMatch(
       Map<String, Path> filesByClass, String classGlob, String methodGlob) {
-    Class<?> generator = GENERATORS_BY_CLASS.get(classGlob.replace("*", ""));
+    String generator = GENERATORS_BY_CLASS.get(classGlob.replace("*", ""));
     if (generator != null) {
       String simpleName = classGlob.replaceAll(".*\\.|\\*", "");
-      return new String(
-              readFile(filesByClass.get(generator.getName())), StandardCharsets.ISO_8859_1)
+      return new String(readFile(filesByClass.get(generator)), StandardCharsets.ISO_8859_1)
           .contains(simpleName);
     }
     Predicate<String> matchesClass = compileGlob(classGlob);
