@@ -56,6 +56,10 @@ public final class AvoidanceRecord {
         });
   }
 
+  public void removeFaults(Fault fault) {
+    entries.remove(fault);
+  }
+
   public boolean isEmpty() {
     return entries.isEmpty();
   }

@@ -146,6 +146,7 @@ public final class RetryPolicy {
     }
     graph.endAttempt(attempt, AttemptState.FAILED, failure.getCause() + ": " + message);
     attempt.getWorker().countFailure();
+    WorkerRanking.removeAnchor(job, attempt.getWorker());
     job.getAvoidances().addFault(Fault.BACKOFF, attempt.getWorker(), clock.getActiveMillis());
 
     switch (failure.getCause()) {
@@ -265,6 +266,7 @@ public final class RetryPolicy {
     long nowMillis = clock.getActiveMillis();
     AvoidanceRecord stageAvoidances = attempt.getStage().getAvoidances();
     attempt.getTask().getAvoidances().addFault(Fault.TASK_FAILURE, attempt.getWorker(), nowMillis);
+    attempt.getTask().getAvoidances().removeFaults(Fault.DELAY);
     stageAvoidances.addFault(Fault.TASK_FAILURE, attempt.getWorker(), nowMillis);
     if (stageAvoidances.hasFault(Fault.BROKEN, attempt.getWorker())) {
       stageAvoidances.addFault(Fault.BROKEN, attempt.getWorker(), nowMillis);

@@ -1,5 +1,8 @@
 package dev.millrace.coordinator.core.recovery;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
 import dev.millrace.coordinator.core.cluster.Attachable;
 import dev.millrace.coordinator.core.cluster.AvoidanceRecord;
 import dev.millrace.coordinator.core.cluster.Cluster;
@@ -38,12 +41,18 @@ public final class WorkerRanking {
     BROKEN
   }
 
-  /** The worker that last proved a better rank to exist. It usually saves the next search. */
-  private static final class SearchHint {
+  private static final class Reference {
     private @Nullable Worker worker;
   }
 
-  private static final Attachable.Key<SearchHint> HINT = new Attachable.Key<>(SearchHint::new);
+  /** The worker that last proved a better rank to exist. It usually saves the next search. */
+  private static final Attachable.Key<Reference> HINT = new Attachable.Key<>(Reference::new);
+
+  /** The latest worker for which a task has left its job's group. The group forms around it. */
+  private static final Attachable.Key<Reference> ANCHOR = new Attachable.Key<>(Reference::new);
+
+  private static final Attachable.Key<Map<Task, Integer>> MOVE_COUNTS =
+      new Attachable.Key<>(HashMap::new);
 
   private final Task task;
   private final Job job;
@@ -60,10 +69,40 @@ public final class WorkerRanking {
   /** Returns false if the task must wait for another worker. */
   public boolean acceptsWorker(Worker worker) {
     if (!task.requiresOtherWorker() || hasExhaustedTrials()) {
-      return !job.getAvoidances().isActive(Fault.UNREACHABLE, worker, nowMillis);
+      return !isOutside(worker) || !hasWorker(other -> !isOutside(other));
     }
-    Rank rank = rankWorker(worker);
-    return !expectsWorkerBefore(rank) && !(rank == Rank.SAME_HOST && cluster.expectsUnknownHost());
+    // A task moves the group only once for each of its failures, or two could do so forever.
+    Function<Worker, Rank> ranker =
+        other ->
+            isOutside(other) && task.getAvoidances().hasFault(Fault.DELAY, other)
+                ? Rank.BROKEN
+                : rankWorker(other);
+    Rank rank = ranker.apply(worker);
+    return !expectsWorkerBefore(rank, ranker)
+        && !(rank == Rank.SAME_HOST && cluster.expectsUnknownHost());
+  }
+
+  /** Must follow each start of the task. */
+  public void onAttemptStarted(Worker worker) {
+    if (task.requiresOtherWorker() && isOutside(worker)) {
+      task.avoidWorker(worker);
+      job.getAttachment(MOVE_COUNTS).merge(task, 1, Integer::sum);
+      job.getAttachment(ANCHOR).worker = worker;
+    }
+  }
+
+  static void removeAnchor(Job job, Worker worker) {
+    if (isAnchor(job, worker)) {
+      job.getAttachment(ANCHOR).worker = null;
+    }
+  }
+
+  static boolean isAnchor(Job job, Worker worker) {
+    return worker.equals(job.getAttachment(ANCHOR).worker);
+  }
+
+  private boolean isOutside(Worker worker) {
+    return job.getAvoidances().isActive(Fault.UNREACHABLE, worker, nowMillis);
   }
 
   /** Returns whether no healthy worker is a better choice. */
@@ -77,13 +116,16 @@ public final class WorkerRanking {
   }
 
   boolean hasExhaustedTrials() {
-    return task.getAvoidances().listEntries(Fault.TASK_FAILURE).size() + task.getLostTrialCount()
-        >= MAX_TRIAL_COUNT;
+    return task.getAvoidances().listEntries(Fault.TASK_FAILURE).size() >= MAX_TRIAL_COUNT;
   }
 
   /** Returns whether a worker with a better rank than {@code rank} is connected, or may return. */
   boolean expectsWorkerBefore(Rank rank) {
-    Predicate<Worker> isBetter = worker -> rankWorker(worker).compareTo(rank) < 0;
+    return expectsWorkerBefore(rank, this::rankWorker);
+  }
+
+  private boolean expectsWorkerBefore(Rank rank, Function<Worker, Rank> ranker) {
+    Predicate<Worker> isBetter = worker -> ranker.apply(worker).compareTo(rank) < 0;
     return rank != Rank.UNTRIED
         && (hasWorker(isBetter)
             || Stream.concat(job.streamAbsentWorkers(cluster), streamRecoveringWorkers())
@@ -94,7 +136,7 @@ public final class WorkerRanking {
   private boolean hasWorker(Predicate<Worker> condition) {
     Predicate<Worker> isMatch =
         worker -> worker.isConnected() && job.canUseWorker(worker) && condition.test(worker);
-    SearchHint hint = job.getAttachment(HINT);
+    Reference hint = job.getAttachment(HINT);
     if (hint.worker == null || !isMatch.test(hint.worker)) {
       hint.worker = cluster.getWorkers().stream().filter(isMatch).findFirst().orElse(null);
     }
@@ -126,20 +168,21 @@ public final class WorkerRanking {
 
   private Rank rankWorker(Worker worker) {
     AvoidanceRecord stageAvoidances = task.getStage().getAvoidances();
-    boolean isOutside = job.getAvoidances().isActive(Fault.UNREACHABLE, worker, nowMillis);
+    boolean isOutside = isOutside(worker);
     if (stageAvoidances.hasFault(Fault.BROKEN, worker)) {
       return Rank.BROKEN;
     }
     if (task.getAvoidances().hasFault(Fault.TASK_FAILURE, worker)
         || isTooSmall(worker)
-        || hasLastingFault(worker)) {
+        || hasLastingFault(worker) || isShortLived(worker)) {
       return isOutside ? Rank.BROKEN : Rank.FAILED;
     }
     if (stageAvoidances.hasFault(Fault.TASK_FAILURE, worker)) {
       return isOutside ? Rank.BROKEN : Rank.FAILING;
     }
-    if (isOutside) {
-      return Rank.OUTSIDE_GROUP;
+    if (isOutside) { // The task may be unable to get its input there.
+      int moveCount = job.getAttachment(MOVE_COUNTS).getOrDefault(task, 0);
+      return moveCount < MAX_TRIAL_COUNT ? Rank.OUTSIDE_GROUP : Rank.BROKEN;
     }
     if (task.getAvoidances().hasFaultOnHost(Fault.TASK_FAILURE, worker.getHost())) {
       return Rank.SAME_HOST;
@@ -150,6 +193,12 @@ public final class WorkerRanking {
   private boolean isTooSmall(Worker worker) {
     return task.getExceededHeapBytes() > 0
         && job.getHeapBytes(worker) <= task.getExceededHeapBytes();
+  }
+
+  /** After so many lost attempts, workers are in a crash loop, perhaps under changing IDs. */
+  private boolean isShortLived(Worker worker) {
+    return task.getLostTrialCount() >= MAX_TRIAL_COUNT
+        && (!worker.isConnected() || cluster.isRecentlyRegistered(worker));
   }
 
   /** An outage of storage may affect all workers, so it says nothing about one. */

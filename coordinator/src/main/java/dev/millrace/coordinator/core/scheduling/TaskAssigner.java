@@ -2,6 +2,7 @@ package dev.millrace.coordinator.core.scheduling;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.millrace.coordinator.core.recovery.WorkerRanking;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.HostEstimator;
 import dev.millrace.coordinator.core.cluster.Worker;
@@ -323,6 +324,7 @@ final class TaskAssigner {
             .setVerifiesPrefix(sampler.needsPrefixVerification(first)),
         task ->
             replicas.chooseOutputHosts(task, worker.getHost(), cluster, clock.getActiveMillis()));
+    new WorkerRanking(first, cluster, clock.getActiveMillis()).onAttemptStarted(worker);
     sampler.onAttemptStarted(first);
     scans.onAttemptStarted(first.getRunning().getLast());
   }
