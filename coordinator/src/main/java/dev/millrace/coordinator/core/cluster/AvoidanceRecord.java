@@ -1,6 +1,7 @@
 package dev.millrace.coordinator.core.cluster;
 
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,22 @@ public final class AvoidanceRecord {
     byWorkerId.put(
         workerId,
         new Entry(workerId, hostName, old.count + 1, old.firstMillis, nowMillis, periodMillis));
+  }
+
+  /** Lets the worker be used at once, but keeps the length from which the next period doubles. */
+  public void endPeriod(Fault fault, String workerId) {
+    entries
+        .getOrDefault(fault, new HashMap<>())
+        .computeIfPresent(
+            workerId,
+            (_, old) ->
+                new Entry(
+                    workerId,
+                    old.hostName,
+                    old.count,
+                    old.firstMillis,
+                    -old.periodMillis,
+                    old.periodMillis));
   }
 
   public void removeFault(Fault fault, String workerId) {

@@ -50,6 +50,7 @@ public final class FetchFailurePolicy {
     private final ConnectedGroup group = new ConnectedGroup();
     private Set<Worker> outsiders = Set.of();
     private boolean hasConfirmedFailure;
+    private long firstUpdateMillis = Long.MAX_VALUE;
     private long lastUpdateMillis;
   }
 
@@ -139,14 +140,15 @@ public final class FetchFailurePolicy {
         worker -> !worker.isConnected() || (previous.contains(worker) && !isOutside(job, worker)));
     List<Failure> current = failures.hasConfirmedFailure ? listCurrentFailures(job) : List.of();
     failures.hasConfirmedFailure = false;
+    failures.firstUpdateMillis = Math.min(failures.firstUpdateMillis, nowMillis);
     failures.lastUpdateMillis = nowMillis;
     current.stream()
         .filter(failure -> !failure.reducer.getWorker().equals(failure.source))
         .forEach(failure -> failures.group.addFailure(failure.reducer.getWorker(), failure.source));
     failures.outsiders = selectOutsiders(job);
     for (Worker worker : previous) {
-      if (!failures.outsiders.contains(worker) && isOutside(job, worker)) {
-        job.getAvoidances().removeFault(Fault.UNREACHABLE, worker.getId());
+      if (worker.isConnected() && !failures.outsiders.contains(worker) && isOutside(job, worker)) {
+        job.getAvoidances().endPeriod(Fault.UNREACHABLE, worker.getId());
         cluster.clearFault(worker, Fault.UNREACHABLE);
       }
     }
@@ -188,8 +190,24 @@ public final class FetchFailurePolicy {
         .selectOutsiders(
             cluster.getSlotCount(),
             Math.max(QUORUM, catalog.countFetchingWorkers(job)),
-            worker -> !job.canUseWorker(worker) ? 2 : keepsFailing(job, worker) ? 1 : 0,
+            worker -> rateUnfitness(job, worker),
             worker -> isOutside(job, worker) ? 2 : hasNeededOutput(job, worker) ? 0 : 1);
+  }
+
+  private int rateUnfitness(Job job, Worker worker) {
+    if (WorkerRanking.isAnchor(job, worker) && !worker.isDraining()) {
+      return 0;
+    }
+    if (!job.canUseWorker(worker) || keepsFailing(job, worker)) {
+      return job.canUseWorker(worker) ? Integer.MAX_VALUE - 1 : Integer.MAX_VALUE;
+    }
+    // A group of workers that keep being replaced would never finish.
+    boolean isNew = worker.getRegistrationMillis() > job.getAttachment(FAILURES).firstUpdateMillis;
+    // Workers that were repeatedly outside yield to the others, so that the group becomes stable.
+    int periodCount =
+        job.getAvoidances().countFaults(Fault.UNREACHABLE, worker.getId())
+            - (isOutside(job, worker) ? 1 : 0);
+    return 1 + (isNew ? 1 : 0) + periodCount / 2;
   }
 
   private static boolean keepsFailing(Job job, Worker worker) {
@@ -212,19 +230,13 @@ public final class FetchFailurePolicy {
       if (isStuck) {
         reducer
             .getGroupMembers()
-            .forEach(member -> avoidWorker(member.getTask(), member.getWorker()));
+            .forEach(member -> member.getTask().avoidWorker(member.getWorker()));
         graph.cancelAssignment(reducer.getAssignment(), AttemptState.PREEMPTED, message);
       }
     } else if (hasNeededOutput(job, source)
         && isStuck(reducer, source, failure.reports, MIN_FAILURE_MILLIS)) {
       replaceOutputs(requireNonNull(catalog.findHolder(job, source)), isStuck, message);
     }
-  }
-
-  /** A task that requires another worker may leave the group, but only once for each outsider. */
-  private void avoidWorker(Task task, Worker worker) {
-    Fault fault = task.requiresOtherWorker() ? Fault.TASK_FAILURE : Fault.DELAY;
-    task.getAvoidances().addFault(fault, worker, clock.getActiveMillis());
   }
 
   private boolean isOutside(Job job, Worker worker) {
@@ -273,7 +285,7 @@ public final class FetchFailurePolicy {
       }
       boolean isNondeterministic = job.getLedger().hasNondeterministicMaps();
       if (isRequired) {
-        avoidWorker(map, source);
+        map.avoidWorker(source);
         if (isNondeterministic) { // A different version is accepted only for a lost one.
           catalog.loseOutput(output, message);
         } else {

@@ -1,8 +1,5 @@
 package dev.millrace.coordinator.core.recovery;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.Function;
 import dev.millrace.coordinator.core.cluster.Attachable;
 import dev.millrace.coordinator.core.cluster.AvoidanceRecord;
 import dev.millrace.coordinator.core.cluster.Cluster;
@@ -11,6 +8,9 @@ import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.JobWorker;
 import dev.millrace.coordinator.core.graph.Task;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -112,7 +112,11 @@ public final class WorkerRanking {
     }
     Rank rank = rankWithDelays(worker);
     return rank == Rank.UNTRIED
-        || !hasWorker(other -> other.isHealthy() && rankWithDelays(other).compareTo(rank) < 0);
+        || !hasWorker(
+            other ->
+                other.isHealthy()
+                    && !isOutside(other)
+                    && rankWithDelays(other).compareTo(rank) < 0);
   }
 
   boolean hasExhaustedTrials() {
@@ -174,7 +178,8 @@ public final class WorkerRanking {
     }
     if (task.getAvoidances().hasFault(Fault.TASK_FAILURE, worker)
         || isTooSmall(worker)
-        || hasLastingFault(worker) || isShortLived(worker)) {
+        || hasLastingFault(worker)
+        || isShortLived(worker)) {
       return isOutside ? Rank.BROKEN : Rank.FAILED;
     }
     if (stageAvoidances.hasFault(Fault.TASK_FAILURE, worker)) {

@@ -2,7 +2,6 @@ package dev.millrace.coordinator.core.scheduling;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.millrace.coordinator.core.recovery.WorkerRanking;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.HostEstimator;
 import dev.millrace.coordinator.core.cluster.Worker;
@@ -13,6 +12,7 @@ import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.recovery.VerificationSampler;
+import dev.millrace.coordinator.core.recovery.WorkerRanking;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.protocol.message.StartAttempt;
