@@ -62,8 +62,8 @@ public final class ExecutorMain {
         threads.add(TaskThread.start(context, new ReportChannel(reports, threads.size())));
       }
       handleCommand(command, context, threads.get(command.getThreadIndex()));
-      if (command.hasDefineJob()) {
-        threads.getFirst().cancelWarmUp();
+      if (command.hasDefineJob() || command.hasRemoveJob()) {
+        threads.getFirst().postponeWarmUp();
       }
     }
   }

@@ -117,7 +117,9 @@ final class TaskThread {
     storageTokens.replaceTokens(tokens.toByteArray());
   }
 
-  void cancelWarmUp() {
+  /** Stops the warm-up. It continues once the executor has had no job for a moment. */
+  void postponeWarmUp() {
+    actions.add(() -> {});
     warmUp.cancelTask();
   }
 
