@@ -1,5 +1,7 @@
 # One executor for each slot, or one for several
 
+Superseded by [the shared executor](shared-executor.md), except for jobs that cannot share a JVM.
+
 ## Problem
 
 Sixteen executors each compile the same engine and user code. The first rollup on a new cluster took 4.3 s against 1.1 s

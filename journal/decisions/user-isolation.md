@@ -22,7 +22,7 @@ The price is a root daemon that works next to files of users. Three rules keep t
 ## Executors of several users
 
 Replacing an executor whenever its slot changes user would cost a JVM start and its compiled code for every task of two jobs that share a worker
-fairly. `SlotPool` instead lets a worker have up to twice as many executors as slots, of which only as many as slots are busy, and keeps two
+fairly. `ExecutorPool` instead lets a worker have up to twice as many executors as slots, of which only as many as slots are busy, and keeps two
 unassigned. An idle executor is told to release its buffers when a job that it cannot run gets a slot. A job's own heap size uses the same mechanism.
 
 At first a full pool restored its spares by replacing the least recently used executor. Once tasks were verified by a second executor, a small job
