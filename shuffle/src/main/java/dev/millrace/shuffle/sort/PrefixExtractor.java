@@ -1,6 +1,7 @@
 package dev.millrace.shuffle.sort;
 
 import dev.millrace.format.record.ByteArrays;
+import dev.millrace.format.record.Loops;
 
 /**
  * Computes normalized prefixes for a range of keys: the bits that vary within the range, from a
@@ -14,7 +15,7 @@ final class PrefixExtractor {
 
   private static final int LENGTH_FIELD = 4;
 
-  private static final int SAMPLE_COUNT = 1024;
+  private static final int SAMPLE_COUNT = 256;
 
   private final KeyEntries entries;
 
@@ -100,6 +101,7 @@ final class PrefixExtractor {
 
   /** Stores prefixes, and returns nonzero if a bit of {@link #fixedMasks} varies. */
   private long compressWindows(long[] elements, int start, int end, int indexBits, int depth) {
+    Loops.hoistNullCheck(elements);
     int indexMask = (1 << indexBits) - 1;
     boolean needsSecondHalf = (masks[2] | fixedMasks[2]) != 0;
     long unexpectedBits = 0;

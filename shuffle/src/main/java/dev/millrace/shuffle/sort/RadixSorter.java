@@ -1,5 +1,6 @@
 package dev.millrace.shuffle.sort;
 
+import dev.millrace.format.record.Loops;
 import java.util.Arrays;
 
 /** A stable radix sort of non-negative longs by a range of their bits. */
@@ -100,6 +101,8 @@ final class RadixSorter {
       int count,
       int shift,
       int bits) {
+    Loops.hoistNullCheck(source);
+    Loops.hoistNullCheck(target);
     int[] offsets = digitOffsets;
     int mask = (1 << bits) - 1;
     Arrays.fill(offsets, 0, mask + 1, 0);
