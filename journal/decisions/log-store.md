@@ -31,7 +31,7 @@ Every batch has its leader's nonce, so a writer that gets 412 reads the batch to
 marker precedes its batch. For the same reason floors have fixed-width names. An ascending listing that misses a deleted floor must still reach its successor. Directory buckets list in no order, and are refused.
 
 `ObjectLogFencingTest` runs the real reader and writer of four coordinators, one storage step at a time. Nodes pause across compactions, requests and replies are lost, writes and deletions take effect again at any later time,
-and listings interleave with other steps. All confirmed and replayed sequences must be prefixes of one history. It also removes each safeguard, and demands a violation. The real store passes 1,000 seeds of 1,500 steps in each build.
+and listings interleave with other steps. All confirmed and replayed sequences must be prefixes of one history. It also removes each safeguard, and demands a violation. The real store passed 100,000 seeds of 1,500 steps, and each build runs 1,000.
 It is a seeded search, not an exhaustive one. `S3ClusterIT` pauses a leader, kills its successor and then kills SeaweedFS, under one job.
 
 | Choice | Reason |

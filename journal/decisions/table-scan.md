@@ -33,7 +33,7 @@ This walk through their designs preceded both. As built, `IcebergScan` passes it
 
 | Step | S3 prefix | Iceberg table |
 |---|---|---|
-| `pinInputs` | Lists pages until two passes agree. `fileId` is the version ID, or else the ETag. No blocks | Loads the table once, and plans one snapshot with the current schema. Data files never change, so `fileId` can be empty |
+| `pinInputs` | Lists pages until two passes agree. `fileId` is the ETag. No blocks | Loads the table once, and plans one snapshot with the current schema. Data files never change, so `fileId` can be empty |
 | `scope` | Stays empty: no job replaces a prefix | Stays empty: a snapshot is atomic |
 | `recordEvidence` | The digest | The table's UUID, the snapshot and the schema, in new fields |
 | A task's read | `ObjectStore` sends `fileId` as the condition of every range | The same, without a condition |

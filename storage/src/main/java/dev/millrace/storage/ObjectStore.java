@@ -52,8 +52,8 @@ public interface ObjectStore extends AutoCloseable {
   }
 
   /**
-   * Hints that one stream will soon read all of {@code file}. The caller runs the result
-   * afterwards, which frees what was not read.
+   * Hints that much of {@code file} will soon be read, perhaps in several steps. The caller runs
+   * the result afterwards, which frees what was not read.
    */
   default Runnable prefetchFile(InputFile file) throws StorageException {
     return () -> {};

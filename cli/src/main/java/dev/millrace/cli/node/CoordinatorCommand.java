@@ -33,7 +33,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
   @Option(
       names = "--state-uri",
       paramLabel = "URI",
-      description = "The file: or hdfs: directory of the log, shared by all coordinators.")
+      description = "The file:, hdfs: or s3: directory of the log, shared by all coordinators.")
   void setStateUri(String uri) {
     overrides.put(ConfigKeys.STATE_URI.name(), uri);
   }

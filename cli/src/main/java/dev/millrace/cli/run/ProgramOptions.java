@@ -46,7 +46,8 @@ public final class ProgramOptions {
   @Option(
       names = "--file",
       paramLabel = "URI",
-      description = "A script or side file to ship to the workers: a local path or an hdfs: URI.")
+      description =
+          "A script or side file to ship to the workers: a local path or an hdfs: or s3: URI.")
   private List<String> sideFiles = new ArrayList<>();
 
   @Option(
@@ -54,7 +55,7 @@ public final class ProgramOptions {
       paramLabel = "JAR",
       arity = "1..*",
       split = ",",
-      description = "Libraries of a Java job: local paths or hdfs: URIs.")
+      description = "Libraries of a Java job: local paths or hdfs: or s3: URIs.")
   private List<String> jars = new ArrayList<>();
 
   @Option(

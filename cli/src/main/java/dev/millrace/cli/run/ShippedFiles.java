@@ -32,7 +32,7 @@ public final class ShippedFiles {
 
   /** Returns the local file at {@code uri}, or a downloaded copy of the same name. */
   public Path fetchFile(String option, String uri) {
-    if (!uri.matches("(?i)[a-z]+:/.*")) {
+    if (!uri.matches("(?i)[a-z][a-z0-9]*:/.*")) {
       try {
         return UserPaths.parsePath(uri);
       } catch (IllegalArgumentException e) {

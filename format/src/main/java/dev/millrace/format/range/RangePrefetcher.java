@@ -1,13 +1,19 @@
 package dev.millrace.format.range;
 
+import dev.millrace.storage.DeleteFile;
+import dev.millrace.storage.InputFile;
 import dev.millrace.storage.ObjectStore;
+import dev.millrace.storage.TableFile;
 import dev.millrace.storage.replica.ReplicaThreads;
 import dev.millrace.table.manifest.InputSplit;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -23,6 +29,11 @@ final class RangePrefetcher<T> implements AutoCloseable {
   /** Applies to the ranges between the current one and the last that is started. */
   private static final long MAX_AHEAD_BYTES = 16 << 20;
 
+  /** Only a part of a larger delete file may concern one data file. */
+  private static final long MAX_DELETE_FILE_BYTES = 2 << 20;
+
+  private static final int MAX_DELETE_FILE_COUNT = 16;
+
   private static final Executor THREADS = ReplicaThreads.createPool("range-opener");
 
   private final ObjectStore storage;
@@ -30,7 +41,7 @@ final class RangePrefetcher<T> implements AutoCloseable {
   private final RangeSequence.Opener<T> opener;
   private final Predicate<InputSplit.Range> opensOnAnyThread;
   private final Map<Integer, CompletableFuture<RangeSource<T>>> readersByIndex = new HashMap<>();
-  private final Map<Integer, Runnable> prefetchReleasersByIndex = new HashMap<>();
+  private final NavigableMap<Integer, List<Runnable>> releasersByIndex = new TreeMap<>();
   private int unstartedIndex;
 
   RangePrefetcher(
@@ -46,6 +57,10 @@ final class RangePrefetcher<T> implements AutoCloseable {
 
   /** Opens a range that is not empty. Its failure is reported only now, as without prefetching. */
   RangeSource<T> openRange(int index) throws IOException {
+    releaseFiles(index);
+    if (index >= unstartedIndex) {
+      prefetchDeleteFiles(index);
+    }
     int endIndex = Math.min(ranges.size(), index + 1 + MAX_AHEAD_RANGE_COUNT);
     long aheadBytes = 0;
     for (int next = index + 1; next < endIndex && aheadBytes < MAX_AHEAD_BYTES; next++) {
@@ -55,22 +70,14 @@ final class RangePrefetcher<T> implements AutoCloseable {
       }
       aheadBytes += ranges.get(next).length();
     }
-    try {
-      return readersByIndex.containsKey(index)
-          ? awaitReader(index)
-          : opener.openRange(ranges.get(index));
-    } finally {
-      Runnable releaser = prefetchReleasersByIndex.remove(index);
-      if (releaser != null) {
-        releaser.run();
-      }
-    }
+    return readersByIndex.containsKey(index)
+        ? awaitReader(index)
+        : opener.openRange(ranges.get(index));
   }
 
   @Override
   public void close() {
-    prefetchReleasersByIndex.values().forEach(Runnable::run);
-    prefetchReleasersByIndex.clear();
+    releaseFiles(ranges.size());
     readersByIndex.values().forEach(future -> future.thenAccept(RangePrefetcher::closeUnread));
     readersByIndex.clear();
   }
@@ -80,6 +87,7 @@ final class RangePrefetcher<T> implements AutoCloseable {
     if (range.length() == 0 || !range.file().path().isS3()) {
       return;
     }
+    prefetchDeleteFiles(index);
     if (opensOnAnyThread.test(range)) {
       var reader = new CompletableFuture<RangeSource<T>>();
       readersByIndex.put(index, reader);
@@ -92,8 +100,29 @@ final class RangePrefetcher<T> implements AutoCloseable {
             }
           });
     } else if (range.length() == range.file().length()) {
-      prefetchReleasersByIndex.put(index, storage.prefetchFile(range.file()));
+      prefetchFile(index, range.file());
     }
+  }
+
+  /** A reader would otherwise wait for each one's footer and then for its columns, in turn. */
+  private void prefetchDeleteFiles(int index) throws IOException {
+    TableFile table = ranges.get(index).file().tableFile();
+    for (DeleteFile deletes : table == null ? List.<DeleteFile>of() : table.deleteFiles()) {
+      if (deletes.file().length() <= MAX_DELETE_FILE_BYTES
+          && releasersByIndex.getOrDefault(index, List.of()).size() < MAX_DELETE_FILE_COUNT) {
+        prefetchFile(index, deletes.file());
+      }
+    }
+  }
+
+  private void prefetchFile(int index, InputFile file) throws IOException {
+    releasersByIndex.computeIfAbsent(index, _ -> new ArrayList<>()).add(storage.prefetchFile(file));
+  }
+
+  private void releaseFiles(int endIndex) {
+    Map<Integer, List<Runnable>> finished = releasersByIndex.headMap(endIndex);
+    finished.values().forEach(releasers -> releasers.forEach(Runnable::run));
+    finished.clear();
   }
 
   @SuppressWarnings("NullAway") // The caller has found the key.

@@ -98,7 +98,6 @@ final class S3Requests {
     try {
       return future.get();
     } catch (InterruptedException _) {
-      future.cancel(false);
       throw createInterruptError(path);
     } catch (ExecutionException e) {
       switch (e.getCause()) {
@@ -150,7 +149,11 @@ final class S3Requests {
         THREADS.execute(copy);
       }
     }
-    return awaitResult(path, result);
+    try {
+      return awaitResult(path, result);
+    } finally {
+      result.cancel(false); // After an interrupt, a late body is then aborted.
+    }
   }
 
   private static boolean isDoneWithin(Future<?> future, Duration timeout) {

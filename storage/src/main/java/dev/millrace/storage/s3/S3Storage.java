@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -42,7 +41,7 @@ public final class S3Storage implements ObjectStore {
   private static final int PAGE_KEY_COUNT = 1_000;
 
   final S3Client client;
-  private final Map<InputFile, S3RangeStream> prefetchedStreams = new ConcurrentHashMap<>();
+  private final PrefetchedObjects prefetched = new PrefetchedObjects();
   private volatile TransferMeter meter = new TransferMeter();
 
   private S3Storage(S3Client client) {
@@ -125,19 +124,12 @@ public final class S3Storage implements ObjectStore {
   @Override
   public PinnedFile openPinnedFile(InputFile file) {
     var object = new PinnedObject(this, file, meter);
-    return ranges -> {
-      S3RangeStream prefetched =
-          ranges.equals(listWholeRange(file)) ? prefetchedStreams.remove(file) : null;
-      return prefetched != null ? prefetched : new S3RangeStream(object, ranges);
-    };
+    return prefetched.findFile(file).orElse(ranges -> new S3RangeStream(object, ranges));
   }
 
   @Override
   public Runnable prefetchFile(InputFile file) {
-    prefetchedStreams.computeIfAbsent(
-        file, _ -> new S3RangeStream(new PinnedObject(this, file, meter), listWholeRange(file)));
-    return () ->
-        Optional.ofNullable(prefetchedStreams.remove(file)).ifPresent(S3RangeStream::close);
+    return prefetched.addFile(file, openPinnedFile(file));
   }
 
   @Override
@@ -237,10 +229,6 @@ public final class S3Storage implements ObjectStore {
     } catch (PathNotFoundException _) {
       return Optional.empty();
     }
-  }
-
-  private static List<FileRange> listWholeRange(InputFile file) {
-    return List.of(new FileRange(0, file.length()));
   }
 
   static String getKey(StoragePath path) {

@@ -186,6 +186,25 @@ class S3StorageTest {
   }
 
   @Test
+  void prefetchedObjectServesAnyRangesUntilItsLastRelease() throws Exception {
+    storage.publishFile(file, "0123456789".getBytes(UTF_8));
+    InputFile pinned = InputFile.fromStatus(storage.getStatus(file));
+    Runnable firstRelease = storage.prefetchFile(pinned);
+    Runnable secondRelease = storage.prefetchFile(pinned);
+    assertThat(readPinned(pinned)).isEqualTo("0123456789");
+    storage.deleteFile(file);
+
+    firstRelease.run();
+    List<FileRange> ranges = List.of(new FileRange(7, 3), new FileRange(4, 0), new FileRange(1, 2));
+    assertThat(storage.openPinnedFile(pinned).openRanges(ranges)).hasContent("78912");
+
+    secondRelease.run();
+    Runnable thirdRelease = storage.prefetchFile(pinned);
+    assertThatThrownBy(() -> readPinned(pinned)).isInstanceOf(InputChangedException.class);
+    thirdRelease.run();
+  }
+
+  @Test
   void changedObjectFailsTheRead() throws Exception {
     storage.publishFile(file, "old".getBytes(UTF_8));
     InputFile pinned = InputFile.fromStatus(storage.getStatus(file));
