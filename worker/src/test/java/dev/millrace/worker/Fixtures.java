@@ -1,11 +1,14 @@
 package dev.millrace.worker;
 
 import com.google.protobuf.ByteString;
+import dev.millrace.protocol.ShuffleFiles;
 import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.LocationDelta;
+import dev.millrace.protocol.message.LocationEntry;
+import dev.millrace.protocol.message.ShuffleFileInfo;
 import dev.millrace.protocol.message.ShuffleSource;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.security.Secrets;
@@ -50,16 +53,18 @@ public final class Fixtures {
 
   /** Returns the delta at {@code index} of a list in which each entry has its own source. */
   public static LocationDelta createDelta(int index, AttemptId map, ShuffleSource source) {
+    return createDelta(index, map.getJob(), ShuffleFiles.newBuilder(map).build(), source);
+  }
+
+  public static LocationDelta createDelta(
+      int index, JobKey job, ShuffleFileInfo file, ShuffleSource source) {
     return LocationDelta.newBuilder()
-        .setJob(map.getJob())
+        .setJob(job)
         .setFirstSourceIndex(index)
         .setFirstEntryIndex(index)
         .setFetchEagerly(true)
         .addSources(source)
-        .addMapIndexes(map.getTaskIndex())
-        .addSourceIndexes(index)
-        .addAttemptEpochs(map.getEpoch())
-        .addAttemptNumbers(map.getNumber())
+        .addEntries(LocationEntry.newBuilder().setFile(file).addSourceIndexes(index))
         .build();
   }
 

@@ -3,13 +3,14 @@ package dev.millrace.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.millrace.protocol.ShuffleFiles;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
-import dev.millrace.protocol.message.CopyOutput;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.ShuffleSource;
 import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.protocol.message.WriteShuffleFile;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -23,111 +24,121 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One worker copies another's map output. */
+/** One worker downloads a replica of another's map output. */
 @Timeout(120)
 final class OutputTransferTest {
   private TestWorker source;
-  private TestWorker mirror;
+  private TestWorker peer;
   private DefineJob job;
-  private AttemptEnded copiedMap;
+  private AttemptEnded replicatedMap;
   private AttemptEnded ownMap;
 
   @BeforeEach
-  void runOneMapOnEachWorker(@TempDir Path sourceDirectory, @TempDir Path mirrorDirectory)
+  void runOneMapOnEachWorker(@TempDir Path sourceDirectory, @TempDir Path peerDirectory)
       throws Exception {
     source = new TestWorker(sourceDirectory);
-    mirror = new TestWorker(mirrorDirectory);
+    peer = new TestWorker(peerDirectory);
     job = source.defineJob(source.createJavaJob(2));
-    mirror.coordinator.artifacts.putAll(source.coordinator.artifacts);
-    mirror.defineJob(job.toBuilder());
-    copiedMap = source.runMap(job, 0, "a\nb\n").toBuilder().setIsCopy(true).build();
-    ownMap = mirror.runMap(job, 1, "b\n");
+    peer.coordinator.artifacts.putAll(source.coordinator.artifacts);
+    peer.defineJob(job.toBuilder());
+    AttemptEnded ended = source.runMap(job, 0, "a\nb\n");
+    replicatedMap =
+        AttemptEnded.newBuilder()
+            .setAttempt(ended.getAttempt())
+            .setShuffleFile(ShuffleFiles.describeFile(ended))
+            .build();
+    ownMap = peer.runMap(job, 1, "b\n");
   }
 
   @AfterEach
   void stopWorkers() {
     source.close();
-    mirror.close();
+    peer.close();
   }
 
   @Test
-  void copyIsServedAfterTheOriginalIsDeletedAndTheMirrorRestarts() throws Exception {
-    assertThat(copyOutput(copiedMap)).isTrue();
+  void replicaIsServedAfterTheOriginalIsDeletedAndThePeerRestarts() throws Exception {
+    assertThat(replicateOutput(replicatedMap)).isTrue();
     source.removeJob(job);
 
-    assertThat(mirror.restartWorker().getFinishedList()).containsExactly(ownMap, copiedMap);
-    assertThat(TestWorker.readOutput(job, mirror.coordinator.takeEnd(startReduceOnMirror())))
+    assertThat(peer.restartWorker().getFinishedList()).containsExactly(ownMap, replicatedMap);
+    assertThat(TestWorker.readOutput(job, peer.coordinator.takeEnd(startReduceOnPeer())))
         .isEqualTo("a\t1\nb\t2\n");
   }
 
   @Test
-  void outputCanBeCopiedAgainDirectlyAfterItsCopyWasCancelled() throws Exception {
-    assertThat(copyOutput(copiedMap)).isTrue();
-    mirror.cancelAttempt(copiedMap.getAttempt());
-    assertThat(copyOutput(copiedMap)).isTrue();
+  void outputCanBeReplicatedAgainDirectlyAfterItsReplicaWasCancelled() throws Exception {
+    assertThat(replicateOutput(replicatedMap)).isTrue();
+    peer.cancelAttempt(replicatedMap.getAttempt());
+    assertThat(replicateOutput(replicatedMap)).isTrue();
 
-    assertThat(TestWorker.readOutput(job, mirror.coordinator.takeEnd(startReduceOnMirror())))
+    assertThat(TestWorker.readOutput(job, peer.coordinator.takeEnd(startReduceOnPeer())))
         .isEqualTo("a\t1\nb\t2\n");
   }
 
   @Test
-  void copyOfACorruptOutputIsReportedAsLostWhenItIsFetched() throws Exception {
-    Path file = source.getPaths(job).getMapOutputFile(copiedMap.getAttempt());
+  void replicaOfACorruptOutputIsReportedAsLostWhenItIsFetched() throws Exception {
+    Path file = source.getPaths(job).getMapOutputFile(replicatedMap.getAttempt());
     byte[] content = Files.readAllBytes(file);
     content[content.length - 1] ^= 1;
     Files.write(file, content);
-    assertThat(copyOutput(copiedMap)).isTrue();
-    startReduceOnMirror();
+    assertThat(replicateOutput(replicatedMap)).isTrue();
+    startReduceOnPeer();
 
-    WorkerMessage report = mirror.coordinator.takeMessage(WorkerMessage::hasOutputLost);
-    assertThat(report.getOutputLost().getAttempt()).isEqualTo(copiedMap.getAttempt());
+    WorkerMessage report = peer.coordinator.takeMessage(WorkerMessage::hasOutputLost);
+    assertThat(report.getOutputLost().getAttempt()).isEqualTo(replicatedMap.getAttempt());
   }
 
   @Test
-  void copyOfAMissingOutputFails() throws Exception {
-    Files.delete(source.getPaths(job).getMapOutputFile(copiedMap.getAttempt()));
+  void replicaOfAMissingOutputFails() throws Exception {
+    Files.delete(source.getPaths(job).getMapOutputFile(replicatedMap.getAttempt()));
 
-    assertThat(copyOutput(copiedMap)).isFalse();
-    assertThat(mirror.restartWorker().getFinishedList()).containsExactly(ownMap);
+    assertThat(replicateOutput(replicatedMap)).isFalse();
+    assertThat(peer.restartWorker().getFinishedList()).containsExactly(ownMap);
   }
 
   @Test
-  void removingTheJobAbortsAStalledCopyAndDeletesItsFile() throws Exception {
+  void removingTheJobAbortsAStalledDownloadAndDeletesItsFile() throws Exception {
     try (ServerSocket silentPeer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      sendCopyCommand(copiedMap, Fixtures.createSource("silent", silentPeer.getLocalPort()));
+      sendWriteCommand(replicatedMap, Fixtures.createSource("silent", silentPeer.getLocalPort()));
       try (Socket _ = silentPeer.accept()) {
-        mirror.removeJob(job);
+        peer.removeJob(job);
 
         await()
             .atMost(Duration.ofSeconds(20))
-            .untilAsserted(() -> assertThat(mirror.getPaths(job).directory()).doesNotExist());
+            .untilAsserted(() -> assertThat(peer.getPaths(job).directory()).doesNotExist());
       }
     }
   }
 
-  private boolean copyOutput(AttemptEnded map) throws Exception {
-    sendCopyCommand(map, source.getSource());
-    return mirror
-        .coordinator
-        .takeMessage(WorkerMessage::hasCopyEnded)
-        .getCopyEnded()
-        .getSucceeded();
+  private boolean replicateOutput(AttemptEnded map) throws Exception {
+    sendWriteCommand(map, source.getSource());
+    return peer.coordinator
+            .takeMessage(WorkerMessage::hasShuffleFileWritten)
+            .getShuffleFileWritten()
+            .getFile()
+            .getLength()
+        > 0;
   }
 
-  private void sendCopyCommand(AttemptEnded map, ShuffleSource peer) {
-    mirror.coordinator.send(
+  private void sendWriteCommand(AttemptEnded map, ShuffleSource sender) {
+    peer.coordinator.send(
         CoordinatorMessage.newBuilder()
-            .setCopyOutput(CopyOutput.newBuilder().setInventoryEntry(map).setSource(peer)));
+            .setWriteShuffleFile(
+                WriteShuffleFile.newBuilder()
+                    .setJob(job.getJob())
+                    .setFile(map.getShuffleFile())
+                    .setSource(sender)));
   }
 
-  private AttemptId startReduceOnMirror() {
-    AttemptId reduce = mirror.startReduce(job);
-    for (AttemptEnded map : List.of(copiedMap, ownMap)) {
+  private AttemptId startReduceOnPeer() {
+    AttemptId reduce = peer.startReduce(job);
+    for (AttemptEnded map : List.of(replicatedMap, ownMap)) {
       AttemptId attempt = map.getAttempt();
-      mirror.coordinator.send(
+      peer.coordinator.send(
           CoordinatorMessage.newBuilder()
               .setLocationDelta(
-                  Fixtures.createDelta(attempt.getTaskIndex(), attempt, mirror.getSource())));
+                  Fixtures.createDelta(attempt.getTaskIndex(), attempt, peer.getSource())));
     }
     return reduce;
   }

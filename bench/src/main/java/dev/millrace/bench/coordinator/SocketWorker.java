@@ -138,7 +138,7 @@ final class SocketWorker {
       case CANCEL_ATTEMPT -> cancelAttempts(message.getCancelAttempt().getAttempt()::equals);
       case LOCATION_DELTA -> {
         LocationDelta delta = message.getLocationDelta();
-        locationCounts.put(delta.getJob(), delta.getFirstEntryIndex() + delta.getMapIndexesCount());
+        locationCounts.put(delta.getJob(), delta.getFirstEntryIndex() + delta.getEntriesCount());
       }
       case LOCATION_HINT ->
           locationCounts.put(

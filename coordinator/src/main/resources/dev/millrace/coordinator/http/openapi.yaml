@@ -302,7 +302,7 @@ components:
         stage: {type: [string, "null"]}
     RefusalReason:
       type: string
-      enum: [SLOTS_BUSY, IO_SATURATED, LINKS_BUSY, TASK_LIMIT, STAGE_LIMIT]
+      enum: [SLOTS_BUSY, IO_SATURATED, TASK_LIMIT, STAGE_LIMIT]
     AttemptPhase:
       type: string
       enum: [STARTING, MAPPING, FETCHING, REDUCING, FINISHING, WAITING_IN_GROUP]

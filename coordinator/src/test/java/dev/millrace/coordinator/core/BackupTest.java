@@ -120,21 +120,25 @@ class BackupTest {
   }
 
   @Test
-  void aSlowSourceIsFoundAlthoughNoHealthyLinkIsEverBusy() {
+  void aSlowSourceCostsLittleAlthoughNoHealthyLinkIsEverBusy() {
+    assertThat(timeWideJob(10)).isLessThan(1.05 * timeWideJob(1));
+  }
+
+  private static double timeWideJob(double outboundSlowdown) {
     ModelCluster wide = ModelCluster.withWorkers(100);
     wide.linkBytesPerMilli = 10_000;
     ModelJob small = new ModelJob("small", 1_000, 99);
     small.mapCpuMillis = 2_500;
     small.segmentBytes = 5_000;
     small.noise = 0.1;
-    small.copiesSucceed = true;
-    wide.workers.getFirst().outboundSlowdown = 10;
-    wide.runJob(small);
+    small.replicasSucceed = true;
+    wide.workers.getFirst().outboundSlowdown = outboundSlowdown;
+    long elapsedMillis = wide.runJob(small).summary().elapsedMillis();
 
     assertThat(wide.getTimeline(small))
         .filteredOn(attempt -> attempt.state() == AttemptState.OUTPUT_LOST)
-        .isNotEmpty()
         .allMatch(attempt -> attempt.workerId().equals("worker-0"));
+    return (double) elapsedMillis;
   }
 
   @Test

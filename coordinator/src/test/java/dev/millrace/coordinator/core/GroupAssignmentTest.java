@@ -55,7 +55,7 @@ class GroupAssignmentTest {
 
   @Test
   void onlyTheUnfinishedPartitionsOfALostWorkerRunAgainAndAreDivided() {
-    job.copiesSucceed = true;
+    job.replicasSucceed = true;
     runUntilHalfFinished();
     cluster.workers.getFirst().killProcess();
 

@@ -114,8 +114,9 @@ class LastingFaultTest {
   }
 
   @Test
-  void copiesThatFillTheDisksAreDeleted() {
-    job.copiesSucceed = true;
+  void replicasThatFillTheDisksAreDeleted() {
+    job.storageAcceptsReplicas = false;
+    job.replicasSucceed = true;
     submitToSmallDisks(job);
     assertThat(cluster.awaitCommit(job).attempts().failed()).isPositive();
   }

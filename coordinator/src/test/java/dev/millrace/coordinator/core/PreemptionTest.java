@@ -43,7 +43,7 @@ class PreemptionTest {
     DiskBoundCluster model = new DiskBoundCluster(1);
     ModelCluster cluster = model.cluster;
     ModelJob job = model.createSaturatingShuffle("job", 1_600, 640);
-    job.copiesSucceed = false;
+    job.replicasSucceed = false;
     cluster.submitJob(job);
     while (cluster.getStatus(job).summary().maps().finished() < job.mapCount) {
       cluster.runFor(500);
@@ -69,7 +69,7 @@ class PreemptionTest {
     ModelCluster cluster = ModelCluster.withWorkers(200);
     ModelJob job = new ModelJob("job", 200, 200);
     job.segmentBytes = 4 << 20;
-    job.copiesSucceed = false;
+    job.replicasSucceed = false;
     job.request.setBackupsEnabled(false);
     cluster.submitJob(job);
     cluster.runUntil(() -> cluster.startedAttempts.size() >= job.mapCount + job.reducerCount);

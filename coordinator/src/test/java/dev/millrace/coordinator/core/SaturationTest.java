@@ -104,12 +104,12 @@ class SaturationTest {
     cluster.submitJob(new ModelJob("other", 5_000, 0));
     ModelJob job = new ModelJob("job", 100, 10);
     job.segmentBytes = 150_000;
-    job.copiesSucceed = true;
+    job.replicasSucceed = true;
     cluster.workers.getFirst().outboundSlowdown = 200;
     cluster.submitJob(job);
     cluster.runFor(8_000);
 
-    assertThat(cluster.workers).allMatch(worker -> worker.countCopies() == 0);
+    assertThat(cluster.workers).allMatch(worker -> worker.countReplicas() == 0);
     assertThat(cluster.awaitCommit(job).attempts().backups()).isZero();
     assertThat(cluster.listAvoidances()).isNotEmpty();
   }

@@ -33,11 +33,11 @@ class UnmeasuredLinkTest {
   }
 
   @Test
-  void backupsOfABackloggedWorkersReducersStartInTimeToWin() {
+  void aSlowSenderThatAlsoReceivesSlowlyCostsTheRollupUnderATenth() {
     victim.outboundSlowdown = 10;
     victim.inboundSlowdown = 4;
 
-    assertThat(runRollup(model).attempts().backupsWon()).isEqualTo(4);
+    assertThat(timeRollup(model)).isLessThan(1.1 * timeRollup(new DiskBoundCluster(1)));
   }
 
   @Test
@@ -60,7 +60,7 @@ class UnmeasuredLinkTest {
   /** Runs a rollup whose maps leave 1 MB each. */
   private static JobStatus runRollup(DiskBoundCluster model) {
     ModelJob job = model.createRollup("job", 1);
-    job.copiesSucceed = true;
+    job.replicasSucceed = true;
     job.segmentBytes = 24_000;
     return model.cluster.runJob(job);
   }

@@ -11,6 +11,7 @@ package dev.millrace.coordinator.simulation;
  * @param pipelines whether each job is a pipeline of two published stages
  * @param upgrades how nodes change their build while jobs run
  * @param reruns whether clients repeat the IDs of committed jobs, whose hosts may have changed
+ * @param manyMaps whether most jobs have enough maps for their outputs to be merged
  */
 record Scenario(
     long seed,
@@ -23,7 +24,8 @@ record Scenario(
     boolean contended,
     boolean pipelines,
     Upgrades upgrades,
-    boolean reruns) {
+    boolean reruns,
+    boolean manyMaps) {
   Scenario(
       long seed,
       int workerCount,
@@ -43,6 +45,7 @@ record Scenario(
         false,
         false,
         Upgrades.NONE,
+        false,
         false);
   }
 
@@ -88,12 +91,13 @@ record Scenario(
         contended,
         pipelines,
         upgrades,
-        reruns);
+        reruns,
+        manyMaps);
   }
 
   /** Multiplies the number of maps, and so the time that one slow worker needs for them. */
   int getMapFactor() {
-    return largeJobs ? 10 : 1;
+    return manyMaps ? 60 : largeJobs ? 10 : 1;
   }
 
   /** Returns how often a client runs its job at most. */
@@ -116,7 +120,12 @@ record Scenario(
     return new Scenario(seed, 7 * hostCount, hostCount, true, StepFault.NONE, -1, false);
   }
 
-  /** Has enough copies of a size that the scheduler times, spreads and redirects. */
+  static Scenario withMergedFiles(long seed) {
+    return new Scenario(
+        seed, 6, 6, true, StepFault.NONE, -1, false, false, false, Upgrades.NONE, false, true);
+  }
+
+  /** Has enough replicas of a size that the scheduler times, spreads and redirects. */
   static Scenario withLargeJobs(long seed) {
     return new Scenario(seed, 8, 8, true, StepFault.NONE, -1, true);
   }

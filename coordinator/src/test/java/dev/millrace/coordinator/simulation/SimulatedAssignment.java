@@ -1,6 +1,6 @@
 package dev.millrace.coordinator.simulation;
 
-import dev.millrace.protocol.MapFingerprint;
+import dev.millrace.coordinator.core.model.ModelLocations;
 import dev.millrace.protocol.TaskSlots;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptId;
@@ -10,7 +10,8 @@ import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.FetchFailed;
 import dev.millrace.protocol.message.Heartbeat;
-import dev.millrace.protocol.message.MapResult;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.ShuffleFileInfo;
 import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.WorkerMessage;
@@ -123,21 +124,33 @@ final class SimulatedAssignment {
 
   private void fetchSegments() {
     Set<String> failingSources = new TreeSet<>();
-    SimulatedLocations locations = worker.getLocations(members.getFirst().getJob());
+    JobKey key = members.getFirst().getJob();
+    ModelLocations locations = worker.getLocations(key);
     for (int index = fetchedMaps.nextClearBit(0);
         index < job.mapCount;
         index = fetchedMaps.nextClearBit(index + 1)) {
-      SimulatedLocations.Location location = locations.findLocation(index);
-      if (location == null) {
-        continue;
+      List<ModelLocations.Location> listed = locations.listLocations(index, worker.id);
+      // Each merged file counts as folded, so it cannot be taken in part.
+      List<ModelLocations.Location> eligible =
+          listed.stream()
+              .filter(location -> location.streamMaps().noneMatch(fetchedMaps::get))
+              .toList();
+      if (eligible.isEmpty() && !listed.isEmpty()) {
+        simulation.countEvent("restarted fetches");
+        List.copyOf(members)
+            .forEach(member -> worker.failAttempt(member, FailureCause.GROUP_ABORTED));
+        return;
       }
-      SimulatedWorker source = simulation.getWorker(location.workerId());
-      MapResult output = worker.canReach(source) ? source.serveOutput(location.attempt()) : null;
-      if (output == null) {
+      for (ModelLocations.Location location : eligible) {
+        SimulatedWorker source = simulation.getWorker(location.workerId());
+        ShuffleFileInfo content =
+            worker.canReach(source) ? source.serveFile(key, location.file()) : null;
+        if (content != null) {
+          location.streamMaps().forEach(fetchedMaps::set);
+          fingerprint += content.getFingerprint();
+          break;
+        }
         failingSources.add(source.id);
-      } else {
-        fetchedMaps.set(index);
-        fingerprint += MapFingerprint.computeTerm(index, output.getDigest());
       }
     }
     reportFailures(failingSources);

@@ -1,25 +1,26 @@
 package dev.millrace.coordinator.simulation;
 
+import dev.millrace.coordinator.core.model.ModelLocations;
 import dev.millrace.protocol.PartitionGroups;
+import dev.millrace.protocol.ShuffleFiles;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptGroup;
 import dev.millrace.protocol.message.AttemptId;
-import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.CoordinatorMessage;
-import dev.millrace.protocol.message.CopyEnded;
-import dev.millrace.protocol.message.CopyOutput;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.Heartbeat;
 import dev.millrace.protocol.message.JobKey;
-import dev.millrace.protocol.message.MapResult;
 import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.protocol.message.Register;
+import dev.millrace.protocol.message.ShuffleFileInfo;
+import dev.millrace.protocol.message.ShuffleFileWritten;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.TransferKind;
 import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.protocol.message.WriteShuffleFile;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -57,8 +58,8 @@ final class SimulatedWorker {
   private final EventLoop loop;
   private final String host;
   private final Map<AttemptId, SimulatedAssignment> assignmentsByAttempt = new LinkedHashMap<>();
-  private final Map<JobKey, SimulatedLocations> locations = new HashMap<>();
-  private final Map<AttemptId, CopyOutput> copies = new HashMap<>();
+  private final Map<JobKey, ModelLocations> locations = new HashMap<>();
+  private final Map<AttemptId, WriteShuffleFile> fileWrites = new HashMap<>();
   private SimulatedConnection connection;
   private long incarnation;
   private long startedAttemptCount;
@@ -87,7 +88,7 @@ final class SimulatedWorker {
   void killProcess() {
     process.kill();
     assignmentsByAttempt.clear();
-    copies.clear();
+    fileWrites.clear();
     if (loop.drawBoolean(0.3)) {
       connection = null; // The machine is gone, and nothing closes its socket.
     }
@@ -110,22 +111,35 @@ final class SimulatedWorker {
         || (source.process.isRunning() && !source.inboundShuffleBlocked && !outboundShuffleBlocked);
   }
 
-  /** Returns a map's output, or reports it as lost and returns null. */
-  MapResult serveOutput(AttemptId attempt) {
-    AttemptEnded ended = disk.finished().get(attempt);
-    if (ended == null) {
+  /** Returns what a file really holds, or reports it as lost and returns null. */
+  ShuffleFileInfo serveFile(JobKey job, ShuffleFileInfo file) {
+    AttemptId id = ShuffleFiles.getId(job, file);
+    AttemptEnded entry = disk.finished().get(id);
+    ShuffleFileInfo content = entry == null ? null : ShuffleFiles.describeFile(entry);
+    if (file.getStorageId() != 0) {
+      content = simulation.storedFiles.get(List.of(job, file.getStorageId()));
+      if (loop.drawBoolean(0.01)) {
+        simulation.storedFiles.remove(List.of(job, file.getStorageId()));
+      }
+      simulation.countEvent(
+          content == null ? "lost replicas in storage" : "reads of replicas in storage");
+    } else if (entry != null && entry.hasShuffleFile()) {
+      simulation.countEvent(
+          content.getMergedMapsCount() > 0
+              ? "reads of merged files"
+              : "reads of replicas on peers");
+    }
+    if (content == null) {
       sendMessage(
-          WorkerMessage.newBuilder().setOutputLost(OutputLost.newBuilder().setAttempt(attempt)));
-      return null;
+          WorkerMessage.newBuilder()
+              .setOutputLost(
+                  OutputLost.newBuilder().setAttempt(id).setStorageId(file.getStorageId())));
     }
-    if (ended.getIsCopy()) {
-      simulation.countEvent("reads of copied map outputs");
-    }
-    return ended.getResult().getMap();
+    return content;
   }
 
-  SimulatedLocations getLocations(JobKey job) {
-    return locations.computeIfAbsent(job, _ -> new SimulatedLocations());
+  ModelLocations getLocations(JobKey job) {
+    return locations.computeIfAbsent(job, _ -> new ModelLocations());
   }
 
   void sendMessage(WorkerMessage.Builder message) {
@@ -168,7 +182,7 @@ final class SimulatedWorker {
       case DEFINE_JOB -> disk.jobs().add(message.getDefineJob().getJob());
       case START_ATTEMPT -> startAssignment(message.getStartAttempt());
       case CANCEL_ATTEMPT -> cancelAttempt(message.getCancelAttempt().getAttempt());
-      case COPY_OUTPUT -> startCopy(message.getCopyOutput());
+      case WRITE_SHUFFLE_FILE -> startWrite(message.getWriteShuffleFile());
       case LOCATION_HINT -> requestLocations(message.getLocationHint().getJob());
       case LOCATION_DELTA -> {
         JobKey job = message.getLocationDelta().getJob();
@@ -179,7 +193,7 @@ final class SimulatedWorker {
       case REMOVE_JOB -> {
         JobKey job = message.getRemoveJob().getJob();
         disk.jobs().remove(job);
-        copies.keySet().removeIf(attempt -> attempt.getJob().equals(job));
+        fileWrites.keySet().removeIf(attempt -> attempt.getJob().equals(job));
         disk.finished().keySet().removeIf(attempt -> attempt.getJob().equals(job));
         assignmentsByAttempt.keySet().stream()
             .filter(attempt -> attempt.getJob().equals(job))
@@ -206,31 +220,48 @@ final class SimulatedWorker {
     startQueuedAttempts();
   }
 
-  private void startCopy(CopyOutput copy) {
-    copies.put(copy.getInventoryEntry().getAttempt(), copy);
-    process.scheduleAction(loop.random.nextInt(300) * (long) slowdown, () -> finishCopy(copy));
+  private void startWrite(WriteShuffleFile command) {
+    fileWrites.put(ShuffleFiles.getId(command.getJob(), command.getFile()), command);
+    process.scheduleAction(loop.random.nextInt(300) * (long) slowdown, () -> finishWrite(command));
   }
 
-  private void finishCopy(CopyOutput copy) {
-    AttemptId attempt = copy.getInventoryEntry().getAttempt();
-    if (!copies.remove(attempt, copy)) {
+  /**
+   * The fingerprint of a file stands for its content, so it comes from the files that were read.
+   */
+  private void finishWrite(WriteShuffleFile command) {
+    JobKey job = command.getJob();
+    ShuffleFileInfo file = command.getFile();
+    AttemptId fileId = ShuffleFiles.getId(job, file);
+    if (!fileWrites.remove(fileId, command)) {
       return;
     }
-    SimulatedWorker source = simulation.getWorker(copy.getSource().getWorkerId());
-    MapResult content = canReach(source) ? source.serveOutput(attempt) : null;
-    if (content != null) {
-      // Here the result also stands for the file's content.
-      disk.finished()
-          .putIfAbsent(
-              attempt,
-              copy.getInventoryEntry().toBuilder()
-                  .setResult(AttemptResult.newBuilder().setMap(content))
-                  .build());
+    SimulatedWorker source =
+        command.hasSource() ? simulation.getWorker(command.getSource().getWorkerId()) : this;
+    List<ShuffleFileInfo> inputs =
+        command.getInputsCount() > 0
+            ? command.getInputsList()
+            : List.of(file.toBuilder().clearStorageId().build());
+    List<ShuffleFileInfo> contents =
+        inputs.stream()
+            .map(input -> canReach(source) ? source.serveFile(job, input) : null)
+            .toList();
+    ShuffleFileInfo.Builder written = file.toBuilder().setLength(0);
+    if (!contents.contains(null) && loop.drawBoolean(0.9)) {
+      written
+          .setLength(contents.stream().mapToLong(ShuffleFileInfo::getLength).sum())
+          .setFingerprint(contents.stream().mapToLong(ShuffleFileInfo::getFingerprint).sum());
+      if (file.getStorageId() != 0) {
+        simulation.storedFiles.put(List.of(job, file.getStorageId()), written.build());
+      } else {
+        disk.finished()
+            .putIfAbsent(
+                fileId,
+                AttemptEnded.newBuilder().setAttempt(fileId).setShuffleFile(written).build());
+      }
     }
     sendMessage(
         WorkerMessage.newBuilder()
-            .setCopyEnded(
-                CopyEnded.newBuilder().setAttempt(attempt).setSucceeded(content != null)));
+            .setShuffleFileWritten(ShuffleFileWritten.newBuilder().setJob(job).setFile(written)));
   }
 
   private void requestLocations(JobKey job) {
@@ -240,7 +271,7 @@ final class SimulatedWorker {
 
   private void cancelAttempt(AttemptId attempt) {
     disk.finished().remove(attempt);
-    copies.remove(attempt);
+    fileWrites.remove(attempt);
     if (assignmentsByAttempt.containsKey(attempt)) {
       if (assignmentsByAttempt.get(attempt).members.size() > 1) {
         simulation.countEvent("cancelled group members");

@@ -3,6 +3,7 @@ package dev.millrace.coordinator.simulation;
 import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.ShuffleFileInfo;
 import dev.millrace.storage.StoragePath;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +17,9 @@ import java.util.function.Consumer;
 /** One run: jobs under faults, and then a fault-free period in which all of them must end. */
 final class Simulation {
   private static final long LIVENESS_TIMEOUT_MILLIS = 3_600_000;
+
+  /** By job and storage ID. */
+  final Map<List<Object>, ShuffleFileInfo> storedFiles = new HashMap<>();
 
   final EventLoop loop;
   final MemoryFileSystem files = new MemoryFileSystem(this::onPathCreated);

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -44,7 +46,9 @@ class SimulationTest {
               "revocations",
               "truncated staged files",
               "corrupt staged files",
-              "reads of copied map outputs",
+              "reads of replicas on peers",
+              "reads of replicas in storage",
+              "lost replicas in storage",
               "power losses",
               "worker crashes");
     }
@@ -78,7 +82,8 @@ class SimulationTest {
                 false,
                 isPipeline,
                 Scenario.Upgrades.NONE,
-                hasReruns);
+                hasReruns,
+                false);
     Simulation faultFree = runScenario(createScenario.apply(Scenario.StepFault.NONE, -1));
     assertThat(faultFree.eventCounts).containsKeys(expectedEvents.split(";", -1));
     for (Scenario.StepFault fault :
@@ -174,6 +179,18 @@ class SimulationTest {
     LongStream.range(0, Long.getLong("simulation.seedCount", 200))
         .parallel()
         .forEach(seed -> runScenario(Scenario.withLargeJobs(seed)));
+  }
+
+  @Test
+  void invariantsHoldWithMergedFiles() {
+    Map<String, Long> eventCounts = new TreeMap<>();
+    for (long seed = 1; seed <= Long.getLong("simulation.mergeSeedCount", 25); seed++) {
+      runScenario(Scenario.withMergedFiles(seed))
+          .eventCounts
+          .forEach((name, count) -> eventCounts.merge(name, count, Long::sum));
+    }
+    assertThat(eventCounts)
+        .containsKeys("reads of merged files", "reads of replicas in storage", "jobs COMMITTED");
   }
 
   @Test

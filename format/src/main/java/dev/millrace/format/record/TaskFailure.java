@@ -30,6 +30,8 @@ public final class TaskFailure extends RuntimeException {
     /** Storage refused a request, and would refuse it again if this worker repeated it. */
     STORAGE_REFUSED,
     PATH_NOT_SHARED,
+    /** A reducer cannot use what it has fetched, and must start again. */
+    GROUP_ABORTED,
     CANCELLED
   }
 

@@ -1,7 +1,6 @@
 package dev.millrace.shuffle.client;
 
 import dev.millrace.protocol.message.FetchRequest;
-import dev.millrace.protocol.message.MapAttemptList;
 import dev.millrace.protocol.message.ShuffleSource;
 import dev.millrace.protocol.message.SignedRequest;
 import dev.millrace.protocol.transport.Closeables;
@@ -15,23 +14,24 @@ import java.net.ProtocolException;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.SocketException;
-import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One request to one source. One thread runs it; any thread may observe or abort it. */
 final class Fetch {
   private final ShuffleSource source;
   private final FetchRequest request;
-  private final MapAttemptList maps;
+  private final List<FileChoice> files;
+  private final ObjLongConsumer<FileChoice> acceptanceListener;
   private final int bufferBytes;
   private final long maxSegmentBytes;
   private final long startNanos = System.nanoTime();
   private final WaitTimer waitTimer = new WaitTimer();
-  private final BitSet acceptedPositions = new BitSet();
-  private final AtomicInteger acceptedCount = new AtomicInteger();
+  private final AtomicInteger deliveredCount = new AtomicInteger();
   private volatile @Nullable ResponseStream response;
   private @Nullable Socket socket;
   private boolean aborted;
@@ -41,17 +41,24 @@ final class Fetch {
   Fetch(
       ShuffleSource source,
       FetchRequest.Builder request,
-      MapAttemptList maps,
-      long expectedBytes,
+      List<FileChoice> files,
+      ObjLongConsumer<FileChoice> acceptanceListener,
+      long meanSegmentBytes,
       long maxSegmentBytes) {
     this.maxSegmentBytes = maxSegmentBytes;
     this.source = source;
-    this.request = request.setMaps(maps.toByteString()).build();
-    this.maps = maps;
-    bufferBytes = Math.clamp(2 * expectedBytes, 2 << 10, 16 << 10);
+    this.files = files;
+    this.acceptanceListener = acceptanceListener;
+    int mapCount = 0;
+    for (FileChoice choice : files) {
+      request.addFiles(choice.describeFile());
+      mapCount += choice.file.mapIndexes.length;
+    }
+    this.request = request.build();
+    bufferBytes = Math.clamp(2L * mapCount * meanSegmentBytes, 2 << 10, 16 << 10);
   }
 
-  /** Passes each requested segment to {@code sink}, and throws unless it accepted all of them. */
+  /** Passes each requested segment to {@code sink}, and throws unless all of them have arrived. */
   void run(ConnectionPool pool, ShuffleKeys keys, SegmentSink sink) throws IOException {
     SignedRequest signed = keys.signRequest(request);
     Socket pooled = pool.takeConnection(source);
@@ -81,17 +88,12 @@ final class Fetch {
     return aborted;
   }
 
-  MapAttemptList getMaps() {
-    return maps;
+  boolean hasDeliveredFile() {
+    return deliveredCount.get() > 0;
   }
 
-  /** Returns the positions in the request of the maps that the sink has. Call after run. */
-  BitSet getAcceptedPositions() {
-    return acceptedPositions;
-  }
-
-  int getAcceptedCount() {
-    return acceptedCount.get();
+  boolean hasUndeliveredFile() {
+    return deliveredCount.get() < files.size();
   }
 
   /** Returns the time until the response started. Call after run. */
@@ -145,15 +147,13 @@ final class Fetch {
     DataInputStream input = new DataInputStream(stream);
     ShuffleSockets.readHeader(input);
     latencyMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-    int mapCount = maps.getMapIndexesCount();
-    BitSet answeredPositions = new BitSet(mapCount);
+    BitSet answeredPositions = new BitSet(files.size());
     int unreadableCount = 0;
-    for (int answeredCount = 0; answeredCount < mapCount; ) {
-      int[] positions = readPositions(input, answeredPositions, mapCount - answeredCount);
-      answeredCount += positions.length;
+    for (int answeredCount = 1; answeredCount <= files.size(); answeredCount++) {
+      FileChoice choice = files.get(readPosition(input, answeredPositions));
       long length = input.readLong();
       if (length == ShuffleLimits.UNREADABLE_OUTPUT_LENGTH) {
-        unreadableCount += positions.length;
+        unreadableCount++;
       } else if (length != ShuffleLimits.MISSING_OUTPUT_LENGTH) {
         long[] lengths = new long[request.getPartitionCount()];
         lengths[0] = length;
@@ -161,9 +161,16 @@ final class Fetch {
           lengths[index] = input.readLong();
           length += lengths[index];
         }
-        deliverSegments(positions, lengths, stream, sink);
+        // The sink refuses the file if a hedged request has delivered one of its maps first.
+        boolean isAccepted =
+            sink.acceptSegments(
+                choice.file.mapIndexes, request.getFirstPartition(), lengths, stream);
+        deliveredCount.incrementAndGet();
+        if (isAccepted) {
+          acceptanceListener.accept(choice, length);
+        }
       }
-      if (length >= maxSegmentBytes && answeredCount < mapCount) {
+      if (length >= maxSegmentBytes && answeredCount < files.size()) {
         abort();
         throw new SocketException("the remaining segments will be fetched in parallel");
       }
@@ -171,45 +178,18 @@ final class Fetch {
     if (unreadableCount > 0) {
       throw new IOException("the source cannot read " + unreadableCount + " of its map outputs");
     }
-    if (getAcceptedCount() < mapCount) {
-      throw new MissingOutputException(mapCount - getAcceptedCount());
+    if (hasUndeliveredFile()) {
+      throw new MissingOutputException(files.size() - deliveredCount.get());
     }
   }
 
-  /** Reads the positions of one part, none of which an earlier part may have. */
-  private int[] readPositions(DataInputStream input, BitSet answeredPositions, int maxCount)
-      throws IOException {
-    int count = input.readInt();
-    if (count < 1 || count > maxCount) {
-      throw new ProtocolException("a part has " + count + " of " + maxCount + " remaining maps");
+  /** Reads the position of the next part, which no earlier part may have. */
+  private int readPosition(DataInputStream input, BitSet answeredPositions) throws IOException {
+    int position = waitTimer.readAfterSourceWaits(input);
+    if (position < 0 || position >= files.size() || answeredPositions.get(position)) {
+      throw new ProtocolException("a part has the invalid or repeated position " + position);
     }
-    ByteBuffer encoded = ByteBuffer.allocate(count * Integer.BYTES);
-    input.readFully(encoded.array());
-    int[] positions = new int[count];
-    encoded.asIntBuffer().get(positions);
-    for (int position : positions) {
-      if (position < 0
-          || position >= maps.getMapIndexesCount()
-          || answeredPositions.get(position)) {
-        throw new ProtocolException("a part has the invalid or repeated position " + position);
-      }
-      answeredPositions.set(position);
-    }
-    return positions;
-  }
-
-  private void deliverSegments(
-      int[] positions, long[] lengths, ResponseStream stream, SegmentSink sink) throws IOException {
-    int[] mapIndexes = new int[positions.length];
-    for (int index = 0; index < positions.length; index++) {
-      mapIndexes[index] = maps.getMapIndexes(positions[index]);
-    }
-    if (!sink.acceptSegments(mapIndexes, request.getFirstPartition(), lengths, stream)) {
-      throw new IllegalStateException("a segment with map " + mapIndexes[0] + " was fetched twice");
-    }
-    for (int position : positions) {
-      acceptedPositions.set(position);
-    }
-    acceptedCount.addAndGet(positions.length);
+    answeredPositions.set(position);
+    return position;
   }
 }

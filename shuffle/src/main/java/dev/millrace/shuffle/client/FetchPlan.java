@@ -1,19 +1,17 @@
 package dev.millrace.shuffle.client;
 
 import dev.millrace.protocol.MapFingerprint;
-import dev.millrace.protocol.message.MapAttemptList;
 import dev.millrace.protocol.message.ShuffleSource;
+import dev.millrace.shuffle.client.LocationTable.ListedFile;
 import dev.millrace.shuffle.transport.ShuffleLimits;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which maps one reducer requests next, and from which source. Does no I/O. */
+/** Decides which files one reducer requests next. Does no I/O. */
 final class FetchPlan {
   /** While many maps are unfinished, a source is deferred until it holds about this much. */
   private static final long MIN_REQUEST_BYTES = 256 << 10;
@@ -32,10 +30,9 @@ final class FetchPlan {
   private final Queue<SourceState> readySources =
       new PriorityQueue<>(Comparator.comparingLong(source -> source.rank));
   private final List<SourceState> additionalConnections = new ArrayList<>();
-  private final boolean[] isFetched;
-  private final boolean[] wasLocated;
-  private final @Nullable SourceState[] requestedSources;
+  private final FileChooser chooser;
   private int appliedChangeCount;
+  private int appliedDepartureCount;
   private long batchEndTick;
   private int fetchedCount;
   private long fetchedBytes;
@@ -43,9 +40,7 @@ final class FetchPlan {
   FetchPlan(LocationTable locations, int orderSeed) {
     this.locations = locations;
     this.orderSeed = orderSeed;
-    isFetched = new boolean[locations.getMapCount()];
-    wasLocated = new boolean[locations.getMapCount()];
-    requestedSources = new SourceState[locations.getMapCount()];
+    chooser = new FileChooser(locations, this::getSource);
   }
 
   int getFetchedCount() {
@@ -65,33 +60,51 @@ final class FetchPlan {
     return hasFewSources() && getMeanSegmentBytes() >= LARGE_SEGMENT_BYTES;
   }
 
-  /** Queues newly located maps, and aborts each request that names a map which has moved. */
-  void applyLocationChanges(long tick, int batchingTicks, Consumer<SourceState> abortRequest) {
+  /** See {@link FileChooser#hasInseparableMap}. */
+  boolean hasInseparableMap() {
+    return chooser.hasInseparableMap();
+  }
+
+  /** Queues the files that have new locations. */
+  void applyLocationChanges(long tick, int batchingTicks) {
     if (batchEndTick <= tick) {
       batchEndTick = tick + batchingTicks;
     }
-    IntList changedMaps = locations.getChangedMaps();
-    for (; appliedChangeCount < changedMaps.size(); appliedChangeCount++) {
-      int mapIndex = changedMaps.get(appliedChangeCount);
-      boolean hasMoved = wasLocated[mapIndex];
-      wasLocated[mapIndex] = true;
-      SourceState requested = requestedSources[mapIndex];
-      if (requested == null) {
-        SourceState source = queueMap(mapIndex);
-        if (source != null) {
-          // It has just finished a map, so it is worth another try.
-          source.retryTick = hasMoved ? batchEndTick : 0;
-        }
-      } else if (requested.id != locations.getSourceId(mapIndex)) {
-        abortRequest.accept(requested);
+    for (; appliedDepartureCount < locations.getDepartedSources().size(); appliedDepartureCount++) {
+      reviewFiles(getSource(locations.getDepartedSources().get(appliedDepartureCount).id));
+    }
+    List<ListedFile> changedFiles = locations.getChangedFiles();
+    for (; appliedChangeCount < changedFiles.size(); appliedChangeCount++) {
+      ListedFile file = changedFiles.get(appliedChangeCount);
+      chooser.reviewMaps(file);
+      if (!file.sources.isEmpty() && !chooser.hasFetchedMember(file)) {
+        // It has just written a file, so it is worth another try.
+        boolean isRerun = locations.getFiles(file.mapIndexes[0]).size() > 1;
+        getSource(file.sources.getLast().id).retryTick = isRerun ? batchEndTick : 0;
       }
     }
   }
 
+  /** Queues the files of a late or failing source at better ones. Its requests continue. */
+  void degradeSource(SourceState source, SourceState.Health health) {
+    if (health.compareTo(source.primary.health) > 0) {
+      source.primary.health = health;
+      reviewFiles(source);
+    }
+  }
+
+  /** Returns whether other requests have delivered all that the one to {@code source} could. */
+  boolean isRequestObsolete(SourceState source) {
+    return source.requestedFiles.stream().allMatch(choice -> chooser.hasFetchedMember(choice.file));
+  }
+
   void findReadySources(long tick) {
+    chooser.reviewBlockedMaps();
     while (isFetchingInParallel()
         && sourcesById.size() + additionalConnections.size() < MIN_LARGE_SEGMENT_CONNECTIONS) {
-      sourcesById.forEach(source -> additionalConnections.add(source.createAdditionalConnection()));
+      for (SourceState source : sourcesById) {
+        additionalConnections.add(new SourceState(source.source, Long.MAX_VALUE, source));
+      }
     }
     for (SourceState source : sourcesById) {
       queueSourceIfReady(source, tick);
@@ -113,67 +126,67 @@ final class FetchPlan {
     return null;
   }
 
-  /** Returns the maps that are still needed from {@code source}, or null if there are none. */
-  @Nullable MapAttemptList startRequest(SourceState source) {
-    int maxCount = isFetchingInParallel() ? 1 : ShuffleLimits.MAX_MAPS_PER_REQUEST;
-    int[] mapIndexes = new int[Math.min(source.pendingMaps.size(), maxCount)];
-    int count = 0;
-    while (source.pendingMaps.size() > 0 && count < mapIndexes.length) {
-      int mapIndex = source.pendingMaps.removeLast();
-      if (!isFetched[mapIndex]
-          && requestedSources[mapIndex] == null
-          && locations.getSourceId(mapIndex) == source.id) {
-        requestedSources[mapIndex] = source;
-        mapIndexes[count++] = mapIndex;
-      }
+  /** Sets the {@code requestedFiles} of {@code source}, and returns false if none is needed. */
+  boolean tryStartRequest(SourceState source, long tick) {
+    int maxMapCount = isFetchingInParallel() ? 1 : ShuffleLimits.MAX_MAPS_PER_REQUEST;
+    List<FileChoice> files = new ArrayList<>();
+    List<FileChoice> outdatedFiles = new ArrayList<>();
+    for (int mapCount = 0; mapCount < maxMapCount && !source.primary.queuedFiles.isEmpty(); ) {
+      FileChoice choice = source.primary.queuedFiles.remove();
+      source.primary.queuedMapCount -= choice.file.mapIndexes.length;
+      choice.isRequested = chooser.isCurrent(choice);
+      (choice.isRequested ? files : outdatedFiles).add(choice);
+      mapCount += choice.isRequested ? choice.file.mapIndexes.length : 0;
     }
-    MapAttemptList.Builder maps = MapAttemptList.newBuilder();
-    for (int i = count - 1; i >= 0; i--) {
-      maps.addMapIndexes(mapIndexes[i])
-          .addAttemptEpochs(locations.getAttemptEpoch(mapIndexes[i]))
-          .addAttemptNumbers(locations.getAttemptNumber(mapIndexes[i]));
+    source.requestedFiles = files;
+    if (!outdatedFiles.isEmpty()) {
+      outdatedFiles.forEach(chooser::discardChoice);
+      findReadySources(tick);
     }
-    source.isRequested = count > 0;
-    return count > 0 ? maps.build() : null;
+    return !files.isEmpty();
   }
 
-  /** Records what a request delivered, and queues its other maps at their current sources. */
-  void finishRequest(
-      SourceState source,
-      MapAttemptList maps,
-      BitSet acceptedPositions,
-      long receivedBytes,
-      long tick) {
-    source.isRequested = false;
-    for (int position = 0; position < maps.getMapIndexesCount(); position++) {
-      int mapIndex = maps.getMapIndexes(position);
-      requestedSources[mapIndex] = null;
-      isFetched[mapIndex] = acceptedPositions.get(position);
-      queueMap(mapIndex);
+  /** Records that the sink has accepted a file. */
+  void acceptFile(FileChoice choice, long byteCount) {
+    chooser.markFetched(choice.file);
+    fetchedCount += choice.file.mapIndexes.length;
+    fetchedBytes += byteCount;
+  }
+
+  /** Queues the maps that a request has not delivered at their best sources. */
+  void finishRequest(SourceState source, boolean hasSucceeded, long tick) {
+    List<FileChoice> files = source.requestedFiles;
+    source.requestedFiles = List.of();
+    if (hasSucceeded) {
+      source.primary.health = SourceState.Health.GOOD;
     }
-    fetchedCount += acceptedPositions.cardinality();
-    fetchedBytes += receivedBytes;
-    if (acceptedPositions.cardinality() < maps.getMapIndexesCount() || isFetchingInParallel()) {
+    files.forEach(choice -> choice.isRequested = false);
+    files.forEach(chooser::discardChoice);
+    if (!hasSucceeded) {
+      reviewFiles(source);
+    }
+    if (!hasSucceeded || isFetchingInParallel()) {
       findReadySources(tick);
     } else {
       queueSourceIfReady(source, tick);
     }
   }
 
-  /** Returns the source from which the map is now needed, if any. */
-  private @Nullable SourceState queueMap(int mapIndex) {
-    int sourceId = locations.getSourceId(mapIndex);
-    if (isFetched[mapIndex] || sourceId == LocationTable.NO_SOURCE) {
-      return null;
-    }
+  private void reviewFiles(SourceState source) {
+    source.requestedFiles.forEach(choice -> chooser.reviewMaps(choice.file));
+    additionalConnections.stream()
+        .filter(other -> other.primary.equals(source))
+        .forEach(this::reviewFiles);
+    List.copyOf(source.primary.queuedFiles).forEach(choice -> chooser.reviewMaps(choice.file));
+  }
+
+  private SourceState getSource(int sourceId) {
     for (int id = sourcesById.size(); id <= sourceId; id++) {
       ShuffleSource added = locations.getSource(id);
       long rank = MapFingerprint.computeTerm(orderSeed, added.getWorkerId().hashCode());
-      sourcesById.add(new SourceState(id, added, rank));
+      sourcesById.add(new SourceState(added, rank, null));
     }
-    SourceState source = sourcesById.get(sourceId);
-    source.pendingMaps.add(mapIndex);
-    return source;
+    return sourcesById.get(sourceId);
   }
 
   private void queueSourceIfReady(SourceState source, long tick) {
@@ -184,15 +197,15 @@ final class FetchPlan {
   }
 
   private boolean isReady(SourceState source, long tick) {
-    return !source.isRequested
-        && (!source.isAdditional || isFetchingInParallel())
+    return source.requestedFiles.isEmpty()
+        && (source.primary.equals(source) || isFetchingInParallel())
         && tick >= source.retryTick
         && isWorthRequesting(source);
   }
 
   /** The first requests are never deferred, because they show how large segments are. */
   private boolean isWorthRequesting(SourceState source) {
-    int mapCount = source.pendingMaps.size();
+    int mapCount = source.primary.queuedMapCount;
     return mapCount > 0
         && (locations.shouldFetchEagerly()
             || fetchedCount == 0

@@ -1,10 +1,8 @@
 package dev.millrace.shuffle.client;
 
-import dev.millrace.protocol.message.AttemptId;
-import dev.millrace.protocol.message.CopyOutput;
 import dev.millrace.protocol.message.FetchRequest;
-import dev.millrace.protocol.message.MapAttemptList;
 import dev.millrace.protocol.message.ShuffleSource;
+import dev.millrace.protocol.message.WriteShuffleFile;
 import dev.millrace.protocol.transport.Closeables;
 import dev.millrace.shuffle.transport.Download;
 import dev.millrace.shuffle.transport.ShuffleKeys;
@@ -20,8 +18,8 @@ import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * One transfer of another worker's whole map output file. The bytes stay opaque: reducers verify
- * each segment, wherever they fetch it. One thread runs it, and any thread may cancel it.
+ * One transfer of another worker's whole shuffle file. The bytes stay opaque: reducers verify each
+ * segment, wherever they fetch it. One thread runs it, and any thread may cancel it.
  */
 public final class OutputDownload implements Download {
   private static final int TIMEOUT_MILLIS = 30_000;
@@ -36,7 +34,7 @@ public final class OutputDownload implements Download {
   }
 
   /** Writes the output that {@code command} names to {@code file}. */
-  public void writeFile(CopyOutput command, ShuffleKeys keys, Path file) throws IOException {
+  public void writeFile(WriteShuffleFile command, ShuffleKeys keys, Path file) throws IOException {
     ShuffleSource source = command.getSource();
     try (socket;
         OutputStream output = Files.newOutputStream(file)) {
@@ -48,9 +46,10 @@ public final class OutputDownload implements Download {
               source.getPort(),
               keys.signRequest(buildRequest(command, keys)),
               TIMEOUT_MILLIS);
-      input.skipNBytes(2 * Integer.BYTES); // The only part has the only position.
+      waitTimer.stopWaiting();
+      waitTimer.readAfterSourceWaits(input);
       long length = input.readLong();
-      long expectedLength = command.getInventoryEntry().getResult().getMap().getStoredBytes();
+      long expectedLength = command.getFile().getLength();
       if (length != expectedLength) {
         throw new ProtocolException(
             "the source offers " + length + " bytes instead of " + expectedLength);
@@ -84,20 +83,14 @@ public final class OutputDownload implements Download {
     Closeables.closeQuietly(socket);
   }
 
-  private static FetchRequest buildRequest(CopyOutput command, ShuffleKeys keys) {
-    AttemptId attempt = command.getInventoryEntry().getAttempt();
+  private static FetchRequest buildRequest(WriteShuffleFile command, ShuffleKeys keys) {
+
     return FetchRequest.newBuilder()
         .setSourceWorkerId(command.getSource().getWorkerId())
         .setEncrypted(keys.isEncrypted())
         .setWholeFiles(true)
         .setPartitionCount(1)
-        .setMaps(
-            MapAttemptList.newBuilder()
-                .addMapIndexes(attempt.getTaskIndex())
-                .addAttemptEpochs(attempt.getEpoch())
-                .addAttemptNumbers(attempt.getNumber())
-                .build()
-                .toByteString())
+        .addFiles(command.getFile())
         .build();
   }
 }

@@ -1,7 +1,7 @@
 package dev.millrace.shuffle.client;
 
+import dev.millrace.format.record.TaskFailure;
 import dev.millrace.protocol.message.FetchRequest;
-import dev.millrace.protocol.message.MapAttemptList;
 import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.shuffle.segment.CorruptSegmentException;
 import dev.millrace.shuffle.segment.PartitionRange;
@@ -12,12 +12,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 
 /**
- * Delivers every map's segments of a range of partitions to a sink. It never gives up: it retries
- * and reports a failing source until the coordinator moves the maps or cancels the reducer.
+ * Delivers every map's segments of a range of partitions to a sink. It hedges a late request at the
+ * other replicas of its files, and retries and reports a failing source that has the only one.
  */
 public final class PartitionFetcher implements AutoCloseable {
   private static final int TICKS_PER_SECOND = SilencePolicy.TICKS_PER_SECOND;
@@ -36,12 +35,15 @@ public final class PartitionFetcher implements AutoCloseable {
   /** The limit that includes stalled requests, which do not count toward the others. */
   private static final int MAX_CONCURRENCY = 128;
 
+  /** Lets the workers that return after a failover list their single outputs. */
+  private static final int MAX_INSEPARABLE_TICKS = 2 * TICKS_PER_SECOND;
+
   /** Receives failures, on any thread. */
   public interface Listener {
     /** Called at most once a second for each source. */
     void onSourceFailure(String sourceWorkerId, String message);
 
-    /** The sink failed for a reason that is not the source's fault. */
+    /** The fetch cannot continue, for a reason that is no source's fault. */
     void onSinkFailure(Throwable failure);
   }
 
@@ -59,6 +61,7 @@ public final class PartitionFetcher implements AutoCloseable {
   private PartitionRange range;
   private int stalledCount;
   private int slowCount;
+  private int inseparableTicks;
   private long tick;
   private boolean closed;
 
@@ -100,8 +103,7 @@ public final class PartitionFetcher implements AutoCloseable {
   /** Returns the number of maps whose segments the sink has accepted. */
   public int getFetchedMapCount() {
     synchronized (locations) {
-      return plan.getFetchedCount()
-          + fetches.values().stream().mapToInt(Fetch::getAcceptedCount).sum();
+      return plan.getFetchedCount();
     }
   }
 
@@ -131,10 +133,7 @@ public final class PartitionFetcher implements AutoCloseable {
   }
 
   private void applyLocationChanges() {
-    plan.applyLocationChanges(
-        tick,
-        silencePolicy.getBatchingTicks(),
-        source -> Objects.requireNonNull(fetches.get(source)).abort());
+    plan.applyLocationChanges(tick, silencePolicy.getBatchingTicks());
     plan.findReadySources(tick);
     startFetches();
   }
@@ -146,14 +145,13 @@ public final class PartitionFetcher implements AutoCloseable {
       if (source == null) {
         return;
       }
-      MapAttemptList maps = plan.startRequest(source);
-      if (maps != null) {
-        startFetch(source, maps);
+      if (plan.tryStartRequest(source, tick)) {
+        startFetch(source);
       }
     }
   }
 
-  private void startFetch(SourceState source, MapAttemptList maps) {
+  private void startFetch(SourceState source) {
     FetchRequest.Builder request =
         FetchRequest.newBuilder()
             .setFirstPartition(range.first())
@@ -165,8 +163,9 @@ public final class PartitionFetcher implements AutoCloseable {
         new Fetch(
             source.source,
             request,
-            maps,
-            maps.getMapIndexesCount() * plan.getMeanSegmentBytes(),
+            source.requestedFiles,
+            this::acceptFile,
+            plan.getMeanSegmentBytes(),
             plan.hasFewSources() ? FetchPlan.LARGE_SEGMENT_BYTES : Long.MAX_VALUE);
     source.observedBytes = 0;
     source.silentTicks = 0;
@@ -177,6 +176,24 @@ public final class PartitionFetcher implements AutoCloseable {
     Thread.Builder thread =
         plan.isFetchingInParallel() ? Thread.ofPlatform().daemon() : Thread.ofVirtual();
     thread.start(() -> runFetch(source, fetch));
+  }
+
+  private void acceptFile(FileChoice choice, long byteCount) {
+    synchronized (locations) {
+      plan.acceptFile(choice, byteCount);
+      if (plan.getFetchedCount() == locations.getMapCount()) {
+        abortObsoleteRequests();
+      }
+    }
+  }
+
+  private void abortObsoleteRequests() {
+    fetches.forEach(
+        (source, fetch) -> {
+          if (plan.isRequestObsolete(source) && fetch.hasUndeliveredFile()) {
+            fetch.abort();
+          }
+        });
   }
 
   private void runFetch(SourceState source, Fetch fetch) {
@@ -201,20 +218,19 @@ public final class PartitionFetcher implements AutoCloseable {
         silencePolicy.recordLatency(fetch.getLatencyMillis());
         source.failureCount = 0;
         source.needsVerification = false;
-      } else if (fetch.getAcceptedCount() > 0) {
+      } else if (fetch.hasDeliveredFile()) {
         source.failureCount = 0; // It made progress, so only a retry that makes none is reported.
       } else if (!fetch.isAborted()) {
         recordFailure(source, failure);
       }
-      plan.finishRequest(
-          source, fetch.getMaps(), fetch.getAcceptedPositions(), fetch.getReceivedBytes(), tick);
+      plan.finishRequest(source, failure == null, tick);
       startFetches();
     }
   }
 
   private void recordFailure(SourceState source, IOException failure) {
     if (failure instanceof CorruptSegmentException && !source.needsVerification) {
-      source.needsVerification = true; // The immediate retry makes the source check its own copy.
+      source.needsVerification = true; // The immediate retry makes the source check its files.
       return;
     }
     source.failureCount++;
@@ -231,6 +247,7 @@ public final class PartitionFetcher implements AutoCloseable {
   }
 
   private void reportSource(SourceState source, String message) {
+    plan.degradeSource(source, SourceState.Health.FAILING);
     if (tick >= source.nextReportTick) {
       source.nextReportTick = tick + TICKS_PER_SECOND;
       listener.onSourceFailure(source.source.getWorkerId(), message);
@@ -252,8 +269,17 @@ public final class PartitionFetcher implements AutoCloseable {
           silencePolicy.recordSilences(
               requestedSources.stream().mapToInt(this::getBusySilenceTicks).toArray());
           fetches.forEach(this::handleSilence);
+          abortObsoleteRequests();
           plan.findReadySources(tick);
           startFetches();
+          inseparableTicks = plan.hasInseparableMap() ? inseparableTicks + 1 : 0;
+          if (inseparableTicks == MAX_INSEPARABLE_TICKS) {
+            listener.onSinkFailure(
+                new TaskFailure(
+                    TaskFailure.Kind.GROUP_ABORTED,
+                    "The fetch starts again: only a merged file is left of some maps, and this"
+                        + " reducer already has others of that file's maps"));
+          }
         }
       }
     } catch (InterruptedException e) {
@@ -272,7 +298,10 @@ public final class PartitionFetcher implements AutoCloseable {
       stalledCount++;
     } else if (transfers.isSlow(receivedBytes, fetch.getWaitNanos())) {
       slowCount++;
+    } else {
+      return;
     }
+    plan.degradeSource(source, SourceState.Health.LATE);
   }
 
   /** A silence before the first byte is no sign of load, because this reducer may be cut off. */

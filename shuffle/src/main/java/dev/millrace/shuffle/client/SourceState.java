@@ -1,34 +1,48 @@
 package dev.millrace.shuffle.client;
 
 import dev.millrace.protocol.message.ShuffleSource;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One reducer's connection to one source. Times are in ticks of the fetcher's timer, which does not
  * advance while this process is paused.
  */
 final class SourceState {
-  final int id;
+  /** What the source's latest request has shown, from best to worst. */
+  enum Health {
+    GOOD(0),
+    LATE(2),
+    FAILING(4);
+
+    private final int cost;
+
+    Health(int cost) {
+      this.cost = cost;
+    }
+  }
+
   final ShuffleSource source;
 
   /** Sources with a lower rank are requested first. */
   final long rank;
 
-  /**
-   * Maps that were located here. Some may since have been fetched or moved. All connections to the
-   * source share the list.
-   */
-  final IntList pendingMaps;
+  /** This, unless it is one of the additional connections that fetch only large segments. */
+  final SourceState primary;
 
-  /** Whether this is one of the additional connections that fetch only large segments. */
-  final boolean isAdditional;
+  // Only those of the primary connection are used. Some of the files may since have other sources.
+  final Deque<FileChoice> queuedFiles = new ArrayDeque<>();
+  int queuedMapCount;
+  Health health = Health.GOOD;
 
-  /** Whether a request to this source is in flight. */
-  boolean isRequested;
+  /** The files of the request in flight, if there is one. */
+  List<FileChoice> requestedFiles = List.of();
 
   boolean isQueued;
   boolean isStalled;
   boolean needsVerification;
-
   int failureCount;
   long retryTick;
   long nextReportTick;
@@ -38,21 +52,14 @@ final class SourceState {
   /** Of the running or latest request. */
   int longestSilenceTicks;
 
-  SourceState(int id, ShuffleSource source, long rank) {
-    this(id, source, rank, new IntList(), false);
-  }
-
-  /** Returns another connection to this source, which ranks after all first connections. */
-  SourceState createAdditionalConnection() {
-    return new SourceState(id, source, Long.MAX_VALUE, pendingMaps, true);
-  }
-
-  private SourceState(
-      int id, ShuffleSource source, long rank, IntList pendingMaps, boolean isAdditional) {
-    this.pendingMaps = pendingMaps;
-    this.isAdditional = isAdditional;
-    this.rank = rank;
-    this.id = id;
+  SourceState(ShuffleSource source, long rank, @Nullable SourceState primary) {
     this.source = source;
+    this.rank = rank;
+    this.primary = primary == null ? this : primary;
+  }
+
+  /** Grows with each failure, so that a file's failing sources are tried in turn. */
+  int getCost() {
+    return health.cost + Health.FAILING.cost * failureCount;
   }
 }

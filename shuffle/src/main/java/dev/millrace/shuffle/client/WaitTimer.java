@@ -1,10 +1,29 @@
 package dev.millrace.shuffle.client;
 
-/** Adds up the time in which one request waits for its source. It starts waiting. Thread-safe. */
+import dev.millrace.shuffle.transport.ShuffleLimits;
+import java.io.DataInputStream;
+import java.io.IOException;
+
+/**
+ * Adds up the time in which one request waits for the link to its source, and not for the source's
+ * disk or storage. It starts waiting. Thread-safe.
+ */
 final class WaitTimer {
   private long waitStartNanos = System.nanoTime();
   private long finishedWaitNanos;
   private boolean isWaiting = true;
+  private volatile boolean isSourceWaiting;
+
+  /** Reads the position of a part, and leaves out the waits that the source announces before it. */
+  int readAfterSourceWaits(DataInputStream input) throws IOException {
+    int position = input.readInt();
+    while (position == ShuffleLimits.SOURCE_WAIT_POSITION) {
+      isSourceWaiting = true;
+      position = input.readInt();
+    }
+    isSourceWaiting = false;
+    return position;
+  }
 
   synchronized void startWaiting() {
     if (!isWaiting) {
@@ -23,6 +42,7 @@ final class WaitTimer {
   }
 
   synchronized long getWaitNanos() {
-    return finishedWaitNanos + (isWaiting ? System.nanoTime() - waitStartNanos : 0);
+    return finishedWaitNanos
+        + (isWaiting && !isSourceWaiting ? System.nanoTime() - waitStartNanos : 0);
   }
 }

@@ -2,13 +2,11 @@ package dev.millrace.shuffle.server;
 
 import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.protocol.PartitionGroups;
+import dev.millrace.protocol.ShuffleFiles;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FetchRequest;
+import dev.millrace.protocol.message.ShuffleFileInfo;
 import dev.millrace.protocol.transport.Closeables;
-import dev.millrace.shuffle.catalog.MergedOutput;
-import dev.millrace.shuffle.catalog.ResponsePart;
-import dev.millrace.shuffle.catalog.SingleOutput;
-import dev.millrace.shuffle.catalog.StoredOutput;
 import dev.millrace.shuffle.disk.ChunkLoader;
 import dev.millrace.shuffle.segment.CorruptSegmentException;
 import dev.millrace.shuffle.segment.LocalShuffleFile;
@@ -20,9 +18,13 @@ import dev.millrace.storage.IoErrors;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Objects;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,8 +41,13 @@ record FetchHandler(
 
   private static final int CHUNK_BYTES = ChunkLoader.MAX_CHUNK_BYTES;
 
+  private static final int PRELOADED_CHUNK_COUNT = 2;
+
   /** A shorter read takes a disk as long. */
   private static final int MIN_READ_BYTES = 512 << 10;
+
+  /** Shorter than the silence after which a reducer hedges. */
+  private static final long WAIT_ANNOUNCEMENT_MILLIS = 100;
 
   /** Returns why an authenticated {@code request} cannot be served, if it cannot. */
   Optional<String> findRefusal(FetchRequest request) {
@@ -57,20 +64,25 @@ record FetchHandler(
     return Optional.empty();
   }
 
+  /** Sends the worker's own files while it downloads those that are in storage. */
   void writeSegments(FetchRequest request, ResponseWriter response) throws IOException {
-    JobOutputs.ResponsePlan plan =
-        request.getWholeFiles()
-            ? outputs.planSingleOutputs(request.getMaps())
-            : outputs.planResponse(request.getMaps(), request.getPartitionCount());
     outputs.getStatistics().recordRequest();
     requestedRanges.addRange(getRange(request));
     try {
-      for (ResponsePart part : plan.parts()) {
-        if (part.output() == null) {
-          outputs.reportLoss(
-              plan.keys().get(part.positions()[0]), "the worker does not have this map output");
+      Map<Integer, CompletableFuture<Path>> downloads = new LinkedHashMap<>();
+      for (int position = 0; position < request.getFilesCount(); position++) {
+        ShuffleFileInfo file = request.getFiles(position);
+        if (file.getStorageId() != 0) {
+          downloads.put(position, outputs.getStorageReplicas().downloadFile(file));
         }
-        writePart(part, request, response);
+      }
+      for (int position = 0; position < request.getFilesCount(); position++) {
+        if (!downloads.containsKey(position)) {
+          writePart(position, outputs.findFile(request.getFiles(position)), request, response);
+        }
+      }
+      for (Map.Entry<Integer, CompletableFuture<Path>> download : downloads.entrySet()) {
+        writeDownloadedPart(download.getKey(), download.getValue(), request, response);
       }
     } finally {
       requestedRanges.removeRange(getRange(request));
@@ -81,49 +93,93 @@ record FetchHandler(
     return new PartitionRange(request.getFirstPartition(), request.getPartitionCount());
   }
 
-  private void writePart(ResponsePart part, FetchRequest request, ResponseWriter response)
+  private void writeDownloadedPart(
+      int position, CompletableFuture<Path> download, FetchRequest request, ResponseWriter response)
       throws IOException {
-    StoredOutput output = part.output();
-    if (output == null) {
-      writeAbsentPart(part, ShuffleLimits.MISSING_OUTPUT_LENGTH, response);
+    while (!download.isDone()) {
+      response.announceWait();
+      download
+          .handle((_, _) -> true)
+          .completeOnTimeout(false, WAIT_ANNOUNCEMENT_MILLIS, TimeUnit.MILLISECONDS)
+          .join();
+      outputs.getStorageReplicas().checkProgress();
+    }
+    if (download.isCompletedExceptionally()) {
+      Throwable failure = download.exceptionNow();
+      boolean isLost = failure instanceof StorageReplicas.ReplicaLostException;
+      writeFailedPart(position, failure, isLost, request, response);
+    } else {
+      outputs.getStatistics().recordStoragePart();
+      writePart(position, download.join(), request, response);
+    }
+  }
+
+  private void writePart(
+      int position, @Nullable Path path, FetchRequest request, ResponseWriter response)
+      throws IOException {
+    ShuffleFileInfo info = request.getFiles(position);
+    if (path == null) {
+      writeFailedPart(
+          position,
+          new IOException("the worker does not have this map output"),
+          true,
+          request,
+          response);
       return;
     }
     LocalShuffleFile file = null;
     long[] offsets;
     try {
-      if (isOnHungDisk.test(output.getFile())) {
-        throw new IOException("the disk with " + output.getFile() + " does not respond");
+      if (isOnHungDisk.test(path)) {
+        throw new IOException("the disk with " + path + " does not respond");
       }
-      file = LocalShuffleFile.open(output.getFile());
-      offsets = locateSegments(file, output, request);
+      file = LocalShuffleFile.open(path);
+      offsets = locateSegments(file, info, request);
     } catch (IOException e) {
       if (file != null) {
         Closeables.closeQuietly(file);
       }
-      handleFailure(part, e, request, response);
+      boolean isDiskDamaged = e instanceof NoSuchFileException || isOnFailedDisk.test(path);
+      boolean isLost =
+          e instanceof CorruptSegmentException || (isDiskDamaged && info.getStorageId() == 0);
+      writeFailedPart(position, e, isLost, request, response);
       return;
     }
     try (LocalShuffleFile _ = file) {
-      response.writePositions(part.positions());
+      long end = offsets[offsets.length - 1];
+      // A wait can be announced only before the part, so most parts are loaded whole.
+      long loadedEnd = offsets[0];
+      for (int count = 0; count < PRELOADED_CHUNK_COUNT && loadedEnd < end; count++) {
+        int length = getLengthInChunk(loadedEnd, end);
+        if (!ChunkLoader.isCached(file.getChannel(), loadedEnd, length)) {
+          response.announceWait();
+          loadChunk(path, file, loadedEnd - loadedEnd % CHUNK_BYTES, request);
+        }
+        loadedEnd += length;
+      }
+      response.writePosition(position);
       for (int index = 1; index < offsets.length; index++) {
         response.writeLength(offsets[index] - offsets[index - 1]);
       }
-      long end = offsets[offsets.length - 1];
       for (long offset = offsets[0]; offset < end; ) {
-        int length = (int) Math.min(end - offset, CHUNK_BYTES - offset % CHUNK_BYTES);
-        if (!ChunkLoader.isCached(file.getChannel(), offset, length)) {
+        int length = getLengthInChunk(offset, end);
+        if (offset >= loadedEnd && !ChunkLoader.isCached(file.getChannel(), offset, length)) {
           response.flush();
-          loadChunk(output.getFile(), file, offset - offset % CHUNK_BYTES, request);
+          loadChunk(path, file, offset - offset % CHUNK_BYTES, request);
         }
         response.writeRange(file.getChannel(), offset, length);
         offset += length;
       }
-      outputs.getStatistics().recordPart(part.positions().length, end - offsets[0]);
+      outputs.getStatistics().recordPart(Math.max(1, info.getMergedMapsCount()), end - offsets[0]);
     }
   }
 
+  private static int getLengthInChunk(long offset, long end) {
+    return (int) Math.min(end - offset, CHUNK_BYTES - offset % CHUNK_BYTES);
+  }
+
   /** Returns the boundaries of the requested segments. */
-  private long[] locateSegments(LocalShuffleFile file, StoredOutput output, FetchRequest request)
+  private long[] locateSegments(LocalShuffleFile file, ShuffleFileInfo info, FetchRequest request)
       throws IOException {
     if (request.getWholeFiles()) {
       return new long[] {0, file.getLength()};
@@ -132,8 +188,8 @@ record FetchHandler(
     if (request.getVerify()) {
       if (!file.getMembers()
           .getIdentity(0)
-          .equals(SegmentIdentity.ofMaps(output.getMapIndexes(), 0))) {
-        throw new CorruptSegmentException(output.getFile() + " holds the " + file.getMembers());
+          .equals(SegmentIdentity.ofMaps(ShuffleFiles.listMaps(info), 0))) {
+        throw new CorruptSegmentException("The file holds the " + file.getMembers());
       }
       file.verifySegments(range, keys.getEncoding(), MapFingerprint::computeTerm);
     }
@@ -163,36 +219,25 @@ record FetchHandler(
   }
 
   /**
-   * Discards an output only if the error shows damage to it or its disk. Any other error, such as a
-   * lack of descriptors, fails this request alone, and the coordinator decides if it persists.
+   * Reports a file as lost only if the error shows damage to it or its disk. Any other error, such
+   * as a lack of descriptors, fails this request alone, and the coordinator decides if it persists.
    */
-  private void handleFailure(
-      ResponsePart part, IOException failure, FetchRequest request, ResponseWriter response)
+  private void writeFailedPart(
+      int position,
+      Throwable failure,
+      boolean isLost,
+      FetchRequest request,
+      ResponseWriter response)
       throws IOException {
-    StoredOutput output = Objects.requireNonNull(part.output());
-    boolean isDamaged =
-        failure instanceof NoSuchFileException
-            || failure instanceof CorruptSegmentException
-            || isOnFailedDisk.test(output.getFile());
-    if (output instanceof MergedOutput merged) {
-      if (isDamaged) {
-        outputs.rejectOutput(merged);
-      }
-      for (ResponsePart single : part.splitByMap().toList()) {
-        writePart(single, request, response);
-      }
-    } else if (output instanceof SingleOutput single && isDamaged) {
-      outputs.reportLoss(single.getKey(), IoErrors.describeFailure(failure));
-      writeAbsentPart(part, ShuffleLimits.MISSING_OUTPUT_LENGTH, response);
+    ShuffleFileInfo file = request.getFiles(position);
+    if (isLost) {
+      outputs.reportLoss(file, IoErrors.describeFailure((IOException) failure));
     } else {
       LOG.debug("Cannot read an output of job {}", definition.getJobId(), failure);
-      writeAbsentPart(part, ShuffleLimits.UNREADABLE_OUTPUT_LENGTH, response);
+      outputs.getStorageReplicas().discardDownload(file);
     }
-  }
-
-  private static void writeAbsentPart(ResponsePart part, long length, ResponseWriter response)
-      throws IOException {
-    response.writePositions(part.positions());
-    response.writeLength(length);
+    response.writePosition(position);
+    response.writeLength(
+        isLost ? ShuffleLimits.MISSING_OUTPUT_LENGTH : ShuffleLimits.UNREADABLE_OUTPUT_LENGTH);
   }
 }

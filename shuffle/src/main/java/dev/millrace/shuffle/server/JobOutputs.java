@@ -1,154 +1,142 @@
 package dev.millrace.shuffle.server;
 
-import com.google.protobuf.ByteString;
 import dev.millrace.format.record.Aggregates;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.protocol.MapFingerprint;
-import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.ShuffleFiles;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.DefineJob;
-import dev.millrace.protocol.message.MapAttemptList;
-import dev.millrace.protocol.message.MapResult;
 import dev.millrace.protocol.message.OutputLost;
-import dev.millrace.shuffle.catalog.MergePolicy;
-import dev.millrace.shuffle.catalog.MergedOutput;
-import dev.millrace.shuffle.catalog.OutputCatalog;
-import dev.millrace.shuffle.catalog.OutputKey;
-import dev.millrace.shuffle.catalog.ResponsePart;
-import dev.millrace.shuffle.disk.LocalFiles;
+import dev.millrace.protocol.message.ShuffleFileInfo;
 import dev.millrace.shuffle.merge.OutputMerger;
 import dev.millrace.shuffle.segment.SegmentEncoding;
+import dev.millrace.shuffle.transport.Download;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The map outputs of one job on this worker: its {@link OutputCatalog}, and the merges that the
- * catalog starts. Thread-safe; its monitor is never held during disk or network I/O.
- */
+/** The shuffle files of one job on this worker. Thread-safe. */
 public final class JobOutputs {
   private static final Logger LOG = LoggerFactory.getLogger(JobOutputs.class);
-
-  /** Shorter than the silence after which a reducer reports its source. */
-  private static final Duration MAX_MERGE_WAIT = Duration.ofSeconds(1);
-
-  /** The requested attempts, and the parts that cover them. */
-  record ResponsePlan(List<OutputKey> keys, List<ResponsePart> parts) {}
-
-  private record CachedPlan(ByteString maps, long catalogVersion, ResponsePlan plan) {}
 
   private final DefineJob definition;
   private final MergeExecutor mergeThreads;
   private final Consumer<OutputLost> lossListener;
   private final OutputMerger merger;
-  private final MergePolicy policy;
-  private final OutputCatalog catalog;
+  private final StorageReplicas storageReplicas;
   private final ShuffleStatistics statistics = new ShuffleStatistics();
 
-  /** Outputs that the coordinator cancelled, or was told are lost. */
-  private final Set<OutputKey> removedOutputs = new HashSet<>();
+  /** A file is empty if the coordinator has cancelled it, or was told that it is lost. */
+  private final Map<FileKey, Optional<Path>> files = new ConcurrentHashMap<>();
 
-  /** Reducers that start after the last map all send the same list. */
-  private CachedPlan latestPlan =
-      new CachedPlan(ByteString.empty(), -1, new ResponsePlan(List.of(), List.of()));
-
-  private int writingMergeCount;
-  private boolean closed;
+  /** Far cheaper to hash than an {@link AttemptId}. */
+  private record FileKey(int taskIndex, int epoch, int number) {
+    FileKey(AttemptId id) {
+      this(id.getTaskIndex(), id.getEpoch(), id.getNumber());
+    }
+  }
 
   JobOutputs(
       DefineJob definition,
       SegmentEncoding encoding,
       MergeExecutor mergeThreads,
+      StorageReplicas.Access storage,
       Consumer<OutputLost> lossListener) {
     this.definition = definition;
     this.mergeThreads = mergeThreads;
     this.lossListener = lossListener;
+    storageReplicas = new StorageReplicas(definition, storage);
     merger =
         new OutputMerger(
             definition.getReducerCount(),
             encoding,
             MapFingerprint::computeTerm,
             parseAggregates(definition));
-    policy = new MergePolicy(definition.getMapCount(), definition.getReducerCount());
-    catalog = new OutputCatalog(policy, new CatalogActions());
   }
 
-  /** Starts serving {@code file}, the output of a finished map or a copy of one. Does not block. */
-  public synchronized void addOutput(AttemptEnded ended, Path file) {
-    OutputKey key = OutputKey.of(ended.getAttempt());
-    MapResult result = ended.getResult().getMap();
-    // Reducers seldom request a copy.
-    boolean mergesInBackground =
-        !ended.getIsCopy()
-            && policy.isMergedInBackground(result.getInputBytes(), result.getStoredBytes());
-
-    removedOutputs.remove(key);
-    catalog.addOutput(key, file, result.getStoredBytes(), mergesInBackground);
+  /** Starts serving {@code file}. */
+  public void addOutput(AttemptId id, Path file) {
+    files.put(new FileKey(id), Optional.of(file));
   }
 
-  /** Stops serving the output of {@code attempt}, and returns false if that was done before. */
-  public synchronized boolean removeOutput(AttemptId attempt) {
-    catalog.removeOutput(OutputKey.of(attempt));
-    return removedOutputs.add(OutputKey.of(attempt));
+  /** Stops serving a file, and returns false if that was done before. */
+  public boolean removeOutput(AttemptId id) {
+    return !Optional.empty().equals(files.put(new FileKey(id), Optional.empty()));
+  }
+
+  @Nullable Path findFile(ShuffleFileInfo file) {
+    var key = new FileKey(file.getTaskIndex(), file.getEpoch(), file.getNumber());
+    return files.getOrDefault(key, Optional.empty()).orElse(null);
+  }
+
+  StorageReplicas getStorageReplicas() {
+    return storageReplicas;
   }
 
   public ShuffleStatistics getStatistics() {
     return statistics;
   }
 
-  /** Cancels all merges, and waits until none writes to the job's directory. */
-  synchronized void close() {
-    closed = true;
-    try {
-      while (writingMergeCount > 0) {
-        wait();
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-    if (statistics.getMergeCount() > 0 || statistics.getChunkLoadCount() > 0) {
+  /**
+   * Merges {@code inputs} into {@code target} in the background.
+   *
+   * @param callback gets the length of {@code target}, or 0 if the caller must delete it
+   */
+  public Download startMerge(List<ShuffleFileInfo> inputs, Path target, LongConsumer callback) {
+    var isCancelled = new AtomicBoolean();
+    mergeThreads.submitAction(
+        merger.computeMaxMemoryBytes(inputs.size()),
+        () -> callback.accept(mergeFiles(inputs, target, isCancelled)));
+    return () -> isCancelled.set(true);
+  }
+
+  /** Writes a served file to storage. {@code callback} gets its length, or 0 after a failure. */
+  public void uploadFile(ShuffleFileInfo file, LongConsumer callback) {
+    long startNanos = System.nanoTime();
+    var _ =
+        storageReplicas
+            .uploadFile(findFile(file), file)
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  if (failure == null) {
+                    statistics.recordUpload(System.nanoTime() - startNanos);
+                  } else {
+                    LOG.debug(
+                        "Cannot write a replica of job {} to storage",
+                        definition.getJobId(),
+                        failure);
+                  }
+                  callback.accept(failure == null ? file.getLength() : 0);
+                });
+  }
+
+  void close() {
+    storageReplicas.close();
+    if (statistics.isNotable()) {
       LOG.info("Shuffle of job {}: {}", definition.getJobId(), statistics);
     }
   }
 
-  /** Plans the response to a serialized {@link MapAttemptList}. It may wait for merges. */
-  synchronized ResponsePlan planResponse(ByteString maps, int partitionCount) throws IOException {
-    if (latestPlan.catalogVersion() != catalog.getVersion() || !latestPlan.maps().equals(maps)) {
-      List<OutputKey> keys = OutputKey.listKeys(MapAttemptList.parseFrom(maps));
-      waitForMerges(keys);
-      var plan = new ResponsePlan(keys, catalog.planResponse(keys));
-      latestPlan = new CachedPlan(maps, catalog.getVersion(), plan);
-    }
-    catalog.recordResponse(latestPlan.plan().parts(), partitionCount);
-    return latestPlan.plan();
-  }
-
-  /** Plans a response in which each requested output is a part of its own. */
-  ResponsePlan planSingleOutputs(ByteString maps) throws IOException {
-    List<OutputKey> keys = OutputKey.listKeys(MapAttemptList.parseFrom(maps));
-    synchronized (this) {
-      return new ResponsePlan(
-          keys, catalog.planResponse(keys).stream().flatMap(ResponsePart::splitByMap).toList());
-    }
-  }
-
-  synchronized void rejectOutput(MergedOutput output) {
-    catalog.rejectOutput(output);
-  }
-
-  /** Tells the coordinator, once, that a requested output is missing or corrupt. */
-  void reportLoss(OutputKey key, String message) {
-    AttemptId attempt = key.toAttempt(definition.getJob());
-    if (removeOutput(attempt)) {
-      lossListener.accept(OutputLost.newBuilder().setAttempt(attempt).setMessage(message).build());
+  /** Tells the coordinator that a requested file is missing or corrupt; of a local one, once. */
+  void reportLoss(ShuffleFileInfo file, String message) {
+    AttemptId id = ShuffleFiles.getId(definition.getJob(), file);
+    if (file.getStorageId() != 0 || removeOutput(id)) {
+      lossListener.accept(
+          OutputLost.newBuilder()
+              .setAttempt(id)
+              .setStorageId(file.getStorageId())
+              .setMessage(message)
+              .build());
     }
   }
 
@@ -161,69 +149,27 @@ public final class JobOutputs {
     }
   }
 
-  private void waitForMerges(List<OutputKey> keys) throws InterruptedIOException {
-    long deadlineNanos = System.nanoTime() + MAX_MERGE_WAIT.toNanos();
-    try {
-      while (!closed && catalog.demandMerges(keys) && System.nanoTime() - deadlineNanos < 0) {
-        TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
-      }
-    } catch (InterruptedException e) {
-      throw new InterruptedIOException();
-    }
-  }
-
-  private void runMerge(MergedOutput merge) {
+  private long mergeFiles(List<ShuffleFileInfo> inputs, Path target, AtomicBoolean isCancelled) {
     long startNanos = System.nanoTime();
-    long lengthBytes = tryStartWriting(merge) ? writeMergedOutput(merge) : 0;
-    synchronized (this) {
-      writingMergeCount--;
-      if (lengthBytes > 0) {
-        catalog.finishMerge(merge);
-        statistics.recordMerge(lengthBytes, System.nanoTime() - startNanos);
-      } else {
-        catalog.failMerge(merge);
+    List<OutputMerger.Input> mergerInputs = new ArrayList<>();
+    for (ShuffleFileInfo input : inputs) {
+      Path path = findFile(input);
+      if (path == null || isCancelled.get()) {
+        return 0;
       }
-      notifyAll();
+      mergerInputs.add(new OutputMerger.Input(path, ShuffleFiles.listMaps(input)));
     }
-  }
-
-  private synchronized boolean tryStartWriting(MergedOutput merge) {
-    writingMergeCount++;
-    return isNeeded(merge);
-  }
-
-  private synchronized boolean isNeeded(MergedOutput merge) {
-    return !closed && catalog.isNeeded(merge);
-  }
-
-  /** Returns the length of the file, or 0 if the merge failed. */
-  private long writeMergedOutput(MergedOutput merge) {
-    List<OutputMerger.Input> inputs =
-        merge.getMembers().stream()
-            .map(input -> new OutputMerger.Input(input.getFile(), input.getMapIndexes()))
-            .toList();
     try {
-      return merger.mergeOutputs(inputs, merge.getFile(), () -> !isNeeded(merge));
+      long length = merger.mergeOutputs(mergerInputs, target, isCancelled::get);
+      statistics.recordMerge(length, System.nanoTime() - startNanos);
+      return length;
     } catch (IOException | RuntimeException | LinkageError e) {
       // Serving the inputs one by one identifies a damaged one. A LinkageError means that a
       // compressor's native library could not be unpacked, as on a full disk.
-      if (isNeeded(merge)) {
+      if (!isCancelled.get()) {
         LOG.info("Cannot merge outputs of job {}: {}", definition.getJobId(), e.toString());
       }
       return 0;
-    }
-  }
-
-  private final class CatalogActions implements OutputCatalog.Actions {
-    @Override
-    public void startMerge(MergedOutput output) {
-      mergeThreads.submitAction(
-          merger.computeMaxMemoryBytes(output.getMembers().size()), () -> runMerge(output));
-    }
-
-    @Override
-    public void deleteFile(Path file) {
-      mergeThreads.submitAction(0, () -> LocalFiles.deleteRecursively(file));
     }
   }
 }

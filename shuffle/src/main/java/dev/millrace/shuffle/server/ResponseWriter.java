@@ -2,6 +2,7 @@ package dev.millrace.shuffle.server;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.millrace.shuffle.transport.ShuffleLimits;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -30,12 +31,15 @@ final class ResponseWriter {
     writeBytes(refusal.getBytes(US_ASCII));
   }
 
-  /** Starts a part that answers these positions of the request. */
-  void writePositions(int[] positions) throws IOException {
-    reserveBytes(Integer.BYTES).putInt(positions.length);
-    for (int position : positions) {
-      reserveBytes(Integer.BYTES).putInt(position);
-    }
+  /** Starts the part that answers this position of the request. */
+  void writePosition(int position) throws IOException {
+    reserveBytes(Integer.BYTES).putInt(position);
+  }
+
+  /** Tells the reducer, between two parts, that the link is not the cause of the next delay. */
+  void announceWait() throws IOException {
+    writePosition(ShuffleLimits.SOURCE_WAIT_POSITION);
+    flush();
   }
 
   void writeLength(long length) throws IOException {

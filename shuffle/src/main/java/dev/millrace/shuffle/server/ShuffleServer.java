@@ -139,14 +139,18 @@ public final class ShuffleServer implements AutoCloseable {
 
   /** Starts serving a job. {@code lossListener} learns of requested outputs that are unusable. */
   public JobOutputs addJob(
-      DefineJob definition, ShuffleKeys keys, Consumer<OutputLost> lossListener) {
+      DefineJob definition,
+      ShuffleKeys keys,
+      StorageReplicas.Access storage,
+      Consumer<OutputLost> lossListener) {
     return jobs.computeIfAbsent(
             definition.getJob(),
             _ ->
                 new FetchHandler(
                     definition,
                     keys,
-                    new JobOutputs(definition, keys.getEncoding(), mergeThreads, lossListener),
+                    new JobOutputs(
+                        definition, keys.getEncoding(), mergeThreads, storage, lossListener),
                     new RequestedRanges(),
                     chunkLoader,
                     isOnFailedDisk,
@@ -154,7 +158,7 @@ public final class ShuffleServer implements AutoCloseable {
         .outputs();
   }
 
-  /** Stops serving {@code job}. Waits for its running merges to stop. */
+  /** Stops serving {@code job}. */
   public void removeJob(JobKey job) {
     FetchHandler handler = jobs.remove(job);
     if (handler != null) {

@@ -12,11 +12,23 @@ public final class ShuffleStatistics {
   private final LongAdder singleSegmentCount = new LongAdder();
   private final LongAdder mergedSegmentCount = new LongAdder();
   private final LongAdder replacedSegmentCount = new LongAdder();
+  private final LongAdder storagePartCount = new LongAdder();
+  private final LongAdder uploadCount = new LongAdder();
+  private final LongAdder uploadNanos = new LongAdder();
   private final LongAdder servedBytes = new LongAdder();
   private final LongAdder chunkLoadCount = new LongAdder();
 
-  public long getMergeCount() {
-    return mergeCount.sum();
+  boolean isNotable() {
+    return mergeCount.sum() + chunkLoadCount.sum() + storagePartCount.sum() + uploadCount.sum() > 0;
+  }
+
+  void recordUpload(long elapsedNanos) {
+    uploadCount.increment();
+    uploadNanos.add(elapsedNanos);
+  }
+
+  void recordStoragePart() {
+    storagePartCount.increment();
   }
 
   public long getChunkLoadCount() {
@@ -61,17 +73,21 @@ public final class ShuffleStatistics {
 
   @Override
   public String toString() {
-    return ("%s merges wrote %s bytes in %d ms; %s requests got %s bytes in %s single parts"
-            + " and %s merged ones that replace %s; waited for the disk %s times")
+    return ("%s merges wrote %s bytes in %d ms; %s files went to storage in %d ms;"
+            + " %s requests got %s bytes in %s single parts"
+            + " and %s merged ones that replace %s, %s of them from storage; waited for the disk %s times")
         .formatted(
             mergeCount,
             mergedBytes,
             TimeUnit.NANOSECONDS.toMillis(mergeNanos.sum()),
+            uploadCount,
+            TimeUnit.NANOSECONDS.toMillis(uploadNanos.sum()),
             requestCount,
             servedBytes,
             singleSegmentCount,
             mergedSegmentCount,
             replacedSegmentCount,
+            storagePartCount,
             chunkLoadCount);
   }
 }

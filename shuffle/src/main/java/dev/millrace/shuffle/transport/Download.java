@@ -1,10 +1,14 @@
 package dev.millrace.shuffle.transport;
 
-/** The transfer of another worker's map output. */
+/** The writing of a shuffle file. Only a transfer from another worker receives and waits. */
 public interface Download {
-  long getReceivedBytes();
+  default long getReceivedBytes() {
+    return 0;
+  }
 
-  long getWaitNanos();
+  default long getWaitNanos() {
+    return 0;
+  }
 
   /** Makes the transfer end soon. It still calls back. */
   void cancel();

@@ -4,10 +4,13 @@ import java.time.Duration;
 
 /** The limits on which the shuffle server and its clients agree. */
 public final class ShuffleLimits {
-  public static final int MAX_MAPS_PER_REQUEST = 16_384;
+  /** A request names no further file once it has this many maps. */
+  public static final int MAX_MAPS_PER_REQUEST = 4096;
 
-  /** Holds three five-byte integers for each of {@link #MAX_MAPS_PER_REQUEST} maps. */
   public static final int MAX_REQUEST_BYTES = 256 << 10;
+
+  /** Replaces the position of a part while the source waits for its disk or for storage. */
+  public static final int SOURCE_WAIT_POSITION = -1;
 
   /** The server closes its longest idle connection to accept one beyond this. */
   public static final int MAX_SERVER_CONNECTIONS = 2048;

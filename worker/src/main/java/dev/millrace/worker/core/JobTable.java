@@ -205,8 +205,8 @@ final class JobTable {
     deleteIfUnused(job);
   }
 
-  /** Starts serving another worker's output, whose file is in place. */
-  void addCopy(LocalJob job, AttemptEnded inventoryEntry, JobPaths paths) {
+  /** Starts serving a merged file or a replica, which is in place. */
+  void addShuffleFile(LocalJob job, AttemptEnded inventoryEntry, JobPaths paths) {
     ByteString record = addFinishedAttempt(job, inventoryEntry, paths);
     disks.submitActions(List.of(new DiskAction.AppendToInventory(paths, record)));
   }
@@ -240,8 +240,8 @@ final class JobTable {
     jobs.remove(job.getKey());
     redefinedByRemovedJob.put(job.getKey(), false);
     job.isRemoved = true;
-    job.copies.values().forEach(CopyTable.Copy::cancel);
-    job.copies.clear();
+    job.fileWrites.values().forEach(ShuffleFileWriter.LocalWrite::cancel);
+    job.fileWrites.clear();
     if (job.preparation != null) {
       job.preparation.run();
     }
@@ -253,7 +253,7 @@ final class JobTable {
     ByteString record = retainRecord(job, ended);
     if (job.hasMapOutput(attempt)) {
       job.disks.setPaths(attempt, paths);
-      shuffle.addOutput(ended, paths.getMapOutputFile(attempt));
+      shuffle.addOutput(attempt, paths.getMapOutputFile(attempt));
     }
     return record;
   }
@@ -280,7 +280,7 @@ final class JobTable {
   void deleteIfUnused(LocalJob job) {
     if (job.isRemoved
         && job.activeGroupCount == 0
-        && job.unfinishedCopyCount == 0
+        && job.unfinishedWriteCount == 0
         && job.preparation == null) {
       startDeferredDiskWork();
       List<DiskAction> actions = new ArrayList<>();
@@ -322,7 +322,9 @@ final class JobTable {
 
   /** One event does both, so a connection gets either this or a Register without the output. */
   private void reportLostOutput(OutputLost lost) {
-    discardFinishedAttempt(lost.getAttempt());
+    if (lost.getStorageId() == 0) {
+      discardFinishedAttempt(lost.getAttempt());
+    }
     link.send(WorkerMessage.newBuilder().setOutputLost(lost));
   }
 }

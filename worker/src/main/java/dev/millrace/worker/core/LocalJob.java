@@ -58,11 +58,11 @@ final class LocalJob {
   /** The number of attempts that are queued or in a slot. */
   int activeGroupCount;
 
-  /** The copies of map outputs that are being downloaded. */
-  final Map<AttemptId, CopyTable.Copy> copies = new LinkedHashMap<>();
+  /** The shuffle files that are being merged or downloaded. */
+  final Map<AttemptId, ShuffleFileWriter.LocalWrite> fileWrites = new LinkedHashMap<>();
 
-  /** Includes cancelled downloads that may still write to the job's directory. */
-  int unfinishedCopyCount;
+  /** Includes cancelled ones that may still write to the job's directory. */
+  int unfinishedWriteCount;
 
   LocalJob(DefineJob definition, JobDisks disks, int epoch, long nowNanos) {
     this.definition = definition;

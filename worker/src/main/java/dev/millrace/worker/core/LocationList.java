@@ -38,11 +38,11 @@ public final class LocationList {
 
   synchronized Position getEnd() {
     return new Position(
-        content.getSourcesCount(), content.getMapIndexesCount(), content.getFetchEagerly());
+        content.getSourcesCount(), content.getEntriesCount(), content.getFetchEagerly());
   }
 
   synchronized boolean hasLength(int sourceCount, int entryCount) {
-    return content.getSourcesCount() >= sourceCount && content.getMapIndexesCount() >= entryCount;
+    return content.getSourcesCount() >= sourceCount && content.getEntriesCount() >= entryCount;
   }
 
   synchronized boolean hasGap() {
@@ -82,7 +82,7 @@ public final class LocationList {
     return LocationRequest.newBuilder()
         .setJob(content.getJob())
         .setFirstSourceIndex(content.getSourcesCount())
-        .setFirstEntryIndex(content.getMapIndexesCount())
+        .setFirstEntryIndex(content.getEntriesCount())
         .build();
   }
 
@@ -121,13 +121,9 @@ public final class LocationList {
       target.addSources(source.getSources(i));
     }
     for (int i = start.entryCount() - source.getFirstEntryIndex();
-        i < source.getMapIndexesCount();
+        i < source.getEntriesCount();
         i++) {
-      target
-          .addMapIndexes(source.getMapIndexes(i))
-          .addSourceIndexes(source.getSourceIndexes(i))
-          .addAttemptEpochs(source.getAttemptEpochs(i))
-          .addAttemptNumbers(source.getAttemptNumbers(i));
+      target.addEntries(source.getEntries(i));
     }
     target.setFetchEagerly(target.getFetchEagerly() || source.getFetchEagerly());
   }

@@ -7,7 +7,6 @@ import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
-import dev.millrace.protocol.message.CopyOutput;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.DiskActivity;
 import dev.millrace.protocol.message.FailureCause;
@@ -22,6 +21,7 @@ import dev.millrace.protocol.message.Registered;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.protocol.message.WriteShuffleFile;
 import dev.millrace.worker.disk.JobPaths;
 import java.util.List;
 import java.util.function.Consumer;
@@ -42,7 +42,7 @@ public final class WorkerCore {
   private final ExecutorPool executors;
   private final AttemptQueue attempts;
   private final CredentialRefresher credentials;
-  private final CopyTable copies;
+  private final ShuffleFileWriter fileWriter;
   private final LocationRelay locationRelay;
   private int heartbeatIntervalMillis = DEFAULT_HEARTBEAT_INTERVAL_MILLIS;
   private long startedAttemptCount;
@@ -61,7 +61,7 @@ public final class WorkerCore {
     attempts = new AttemptQueue(identity, environment.time(), executors, link, jobs, transfers);
     credentials =
         new CredentialRefresher(link, attempts, environment.time(), identity.getIsolatesUsers());
-    copies = new CopyTable(environment, jobs, link, transfers);
+    fileWriter = new ShuffleFileWriter(environment, jobs, link, transfers);
     locationRelay =
         new LocationRelay(
             environment.shuffle(), link, () -> attempts.getSlots().forEach(Slot::forwardLocations));
@@ -130,14 +130,12 @@ public final class WorkerCore {
       case START_ATTEMPT -> startAttempt(message.getStartAttempt());
       case CANCEL_ATTEMPT -> {
         AttemptId attempt = message.getCancelAttempt().getAttempt();
-        ifJobIsDefined(attempt.getJob(), job -> copies.cancelCopy(job, attempt));
+        ifJobIsDefined(attempt.getJob(), job -> fileWriter.cancelWrite(job, attempt));
         attempts.cancelAttempt(attempt);
       }
-      case COPY_OUTPUT -> {
-        CopyOutput command = message.getCopyOutput();
-        ifJobIsDefined(
-            command.getInventoryEntry().getAttempt().getJob(),
-            job -> copies.startCopy(job, command));
+      case WRITE_SHUFFLE_FILE -> {
+        WriteShuffleFile command = message.getWriteShuffleFile();
+        ifJobIsDefined(command.getJob(), job -> fileWriter.startWrite(job, command));
       }
       case LOCATION_DELTA -> {
         LocationDelta delta = message.getLocationDelta();
@@ -153,6 +151,11 @@ public final class WorkerCore {
       case JOB_CREDENTIALS -> {
         JobCredentials reply = message.getJobCredentials();
         ifJobIsDefined(reply.getJob(), job -> credentials.acceptReply(job, reply));
+        if (!reply.hasFailure()) {
+          ifJobIsDefined(
+              reply.getJob(),
+              _ -> shuffle.setStorageTokens(reply.getJob(), reply.getStorageTokens()));
+        }
       }
       case CHANGE_REPLICA_HOSTS -> attempts.changeReplicaHosts(message.getChangeReplicaHosts());
       case REGISTERED, REFUSED, BODY_NOT_SET -> {}
@@ -193,7 +196,7 @@ public final class WorkerCore {
       }
     }
     attempts.measureTransfers();
-    copies.measureTransfers();
+    fileWriter.measureTransfers();
     List<TransferTotal> diskReads = shuffle.listDiskReads();
     transfers.addGrowth(measuredDiskReads, diskReads);
     measuredDiskReads = diskReads;

@@ -1,10 +1,9 @@
 package dev.millrace.worker.daemon;
 
+import com.google.protobuf.ByteString;
 import dev.millrace.protocol.AttemptNames;
-import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
-import dev.millrace.protocol.message.CopyOutput;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.LocationDelta;
@@ -13,6 +12,7 @@ import dev.millrace.protocol.message.LocationQuery;
 import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.protocol.message.RelayRequest;
 import dev.millrace.protocol.message.TransferTotal;
+import dev.millrace.protocol.message.WriteShuffleFile;
 import dev.millrace.shuffle.client.OutputDownload;
 import dev.millrace.shuffle.client.RelayClient;
 import dev.millrace.shuffle.server.JobOutputs;
@@ -22,6 +22,7 @@ import dev.millrace.shuffle.transport.ShuffleKeys;
 import dev.millrace.worker.core.LocationList;
 import dev.millrace.worker.core.Shuffle;
 import dev.millrace.worker.disk.DataDirectories;
+import dev.millrace.worker.disk.UserDirectories;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +33,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,10 +47,12 @@ final class ShuffleDriver implements Shuffle {
   private static final Duration SERVE_TIMEOUT = Duration.ofMillis(400);
   private static final Duration PEER_TIMEOUT = Duration.ofMillis(500);
 
-  private record ServedJob(DefineJob definition, ShuffleKeys keys, JobOutputs outputs) {}
+  private record ServedJob(
+      DefineJob definition, ShuffleKeys keys, JobOutputs outputs, JobStorage storage) {}
 
   private final EventDispatcher events;
   private final DataDirectories disks;
+  private final @Nullable UserDirectories userDirectories;
   private final Executor diskThread;
   private final ShuffleServer server;
   private final boolean isOffLoopback;
@@ -59,11 +64,13 @@ final class ShuffleDriver implements Shuffle {
   ShuffleDriver(
       EventDispatcher events,
       DataDirectories disks,
+      @Nullable UserDirectories userDirectories,
       Executor diskThread,
       ShuffleServer server,
       boolean isOffLoopback) {
     this.events = events;
     this.disks = disks;
+    this.userDirectories = userDirectories;
     this.diskThread = diskThread;
     this.server = server;
     this.isOffLoopback = isOffLoopback;
@@ -72,16 +79,23 @@ final class ShuffleDriver implements Shuffle {
   @Override
   public void registerJob(DefineJob definition, Consumer<OutputLost> lossListener) {
     ShuffleKeys keys = new ShuffleKeys(definition, isOffLoopback);
+    var storage = new JobStorage(definition, disks, userDirectories);
     JobOutputs outputs =
         server.addJob(
-            definition, keys, lost -> diskThread.execute(() -> reportLoss(lost, lossListener)));
-    jobs.put(definition.getJob(), new ServedJob(definition, keys, outputs));
+            definition,
+            keys,
+            storage,
+            lost -> diskThread.execute(() -> reportLoss(lost, lossListener)));
+    jobs.put(definition.getJob(), new ServedJob(definition, keys, outputs, storage));
   }
 
   void unregisterJob(JobKey job) {
-    jobs.remove(job);
+    ServedJob served = jobs.remove(job);
     locationLists.remove(job);
     server.removeJob(job);
+    if (served != null) {
+      served.storage().close();
+    }
   }
 
   ShuffleKeys getKeys(JobKey job) {
@@ -89,8 +103,8 @@ final class ShuffleDriver implements Shuffle {
   }
 
   @Override
-  public void addOutput(AttemptEnded ended, Path file) {
-    getJob(ended.getAttempt().getJob()).outputs().addOutput(ended, file);
+  public void addOutput(AttemptId id, Path file) {
+    getJob(id.getJob()).outputs().addOutput(id, file);
   }
 
   void removeOutput(AttemptId attempt) {
@@ -108,15 +122,28 @@ final class ShuffleDriver implements Shuffle {
   }
 
   @Override
-  public Download startDownload(CopyOutput command, Path file, Consumer<Boolean> callback) {
-    ShuffleKeys keys = getKeys(command.getInventoryEntry().getAttempt().getJob());
+  public Download startWrite(WriteShuffleFile command, Path file, LongConsumer callback) {
+    ServedJob job = getJob(command.getJob());
+    LongConsumer listener =
+        length -> diskThread.execute(() -> events.runEvent(() -> callback.accept(length)));
+    if (!command.hasSource()) {
+      return job.outputs().startMerge(command.getInputsList(), file, listener);
+    }
     OutputDownload download = new OutputDownload();
     Thread.startVirtualThread(
-        () -> {
-          boolean isComplete = tryDownload(download, command, keys, file);
-          diskThread.execute(() -> events.runEvent(() -> callback.accept(isComplete)));
-        });
+        () -> listener.accept(downloadFile(download, command, job.keys(), file)));
     return download;
+  }
+
+  @Override
+  public void startUpload(WriteShuffleFile command, LongConsumer callback) {
+    JobOutputs outputs = getJob(command.getJob()).outputs();
+    outputs.uploadFile(command.getFile(), length -> events.runEvent(() -> callback.accept(length)));
+  }
+
+  @Override
+  public void setStorageTokens(JobKey job, ByteString tokens) {
+    getJob(job).storage().setTokens(tokens);
   }
 
   @Override
@@ -155,18 +182,15 @@ final class ShuffleDriver implements Shuffle {
     events.runEvent(() -> lossListener.accept(lost));
   }
 
-  private static boolean tryDownload(
-      OutputDownload download, CopyOutput command, ShuffleKeys keys, Path file) {
+  /** Returns the length of {@code file}, or 0 after a failure. */
+  private static long downloadFile(
+      OutputDownload download, WriteShuffleFile command, ShuffleKeys keys, Path file) {
     try {
       download.writeFile(command, keys, file);
-      return true;
+      return command.getFile().getLength();
     } catch (IOException e) {
-      LOG.debug(
-          "Cannot copy the output of {} from worker {}",
-          AttemptNames.formatName(command.getInventoryEntry().getAttempt()),
-          command.getSource().getWorkerId(),
-          e);
-      return false;
+      LOG.debug("Cannot download a replica from worker {}", command.getSource().getWorkerId(), e);
+      return 0;
     }
   }
 

@@ -66,7 +66,12 @@ public final class WorkerDaemon implements AutoCloseable {
     events = new EventDispatcher(time);
     shuffle =
         new ShuffleDriver(
-            events, disks, diskThread, shuffleServer, launcher.getSettings().getOffLoopback());
+            events,
+            disks,
+            userDirectories,
+            diskThread,
+            shuffleServer,
+            launcher.getSettings().getOffLoopback());
     ArtifactDownloader downloader = new ArtifactDownloader(this::requestArtifact);
     installer = new JobInstaller(events, shuffle, disks, downloader, userDirectories);
     core =

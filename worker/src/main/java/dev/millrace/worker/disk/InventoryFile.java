@@ -1,6 +1,7 @@
 package dev.millrace.worker.disk;
 
 import com.google.protobuf.ByteString;
+import dev.millrace.protocol.ShuffleFiles;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.security.PrivateFiles;
@@ -70,7 +71,7 @@ public final class InventoryFile {
       AttemptEnded ended = AttemptEnded.parseFrom(record);
       Path file = paths.getMapOutputFile(ended.getAttempt());
       // Outputs of an earlier format come first, so the later ones need no read.
-      if (file.toFile().length() == ended.getResult().getMap().getStoredBytes()
+      if (file.toFile().length() == ShuffleFiles.describeFile(ended).getLength()
           && (!attemptsByFile.isEmpty() || hasCurrentFormat(file))) {
         attemptsByFile.put(file, record);
       }

@@ -48,8 +48,8 @@ public record JobPaths(Path directory) {
     return getTaskDirectory().resolve(AttemptNames.formatName(attempt) + ".scratch");
   }
 
-  public Path getPartialCopyFile(long downloadIndex) {
-    return directory.resolve("copy-" + downloadIndex + ".partial");
+  public Path getPartialShuffleFile(long writeIndex) {
+    return directory.resolve("shuffle-" + writeIndex + ".partial");
   }
 
   Path getPartialArtifactFile(Artifact artifact) {

@@ -2,30 +2,28 @@ package dev.millrace.shuffle.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.LocationDelta;
-import dev.millrace.shuffle.catalog.MergePolicy;
-import dev.millrace.shuffle.catalog.OutputKey;
+import dev.millrace.protocol.message.LocationEntry;
+import dev.millrace.protocol.message.ShuffleFileInfo;
 import dev.millrace.shuffle.client.SimulatedReducer.Situation;
 import dev.millrace.worker.Fixtures;
-import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /**
- * Runs the workers' catalogs and the reducers' fetch plans in seeded interleavings, with lost
- * workers, reruns, copies, failed merges and cut connections. Each reducer must consume each map
- * once, and no merged file may leak. The property {@code shuffle.seedCount} makes it run longer.
+ * Runs the reducers' fetch plans in seeded interleavings, with merged files, replicas on peers and
+ * in storage, lost and silent workers, reruns and cut connections. Each reducer must end, and count
+ * each map once. The property {@code shuffle.seedCount} makes it run longer.
  */
 final class ShuffleSimulationTest {
   @Test
-  void eachReducerConsumesEachMapOnce() throws ProtocolException {
+  void eachReducerConsumesEachMapOnce() {
     Set<Situation> situations = EnumSet.noneOf(Situation.class);
     for (int seed = 0; seed < Integer.getInteger("shuffle.seedCount", 1000); seed++) {
       try {
@@ -37,34 +35,65 @@ final class ShuffleSimulationTest {
     assertThat(situations).containsExactly(Situation.values());
   }
 
-  private record Location(SimulatedSource source, OutputKey key) {}
+  private static final class SimulatedFile {
+    final ShuffleFileInfo.Builder info = ShuffleFileInfo.newBuilder();
+    final Set<Integer> sourceIndexes = new LinkedHashSet<>();
 
-  private static final class Simulation {
-    private static final int PARTITION_COUNT = 512;
+    boolean hasLocation() {
+      return !sourceIndexes.isEmpty() || info.getStorageId() != 0;
+    }
+
+    boolean hasMap(int mapIndex) {
+      return info.getTaskIndex() == mapIndex || info.getMergedMapsList().contains(mapIndex);
+    }
+  }
+
+  private static final class Simulation implements SimulatedReducer.Sources {
     private static final int MAX_STEP_COUNT = 200_000;
 
     private final Random random;
     private final Set<Situation> situations;
-    private final MergePolicy policy;
-    private final long maxOutputBytes;
-    private final List<SimulatedSource> sources = new ArrayList<>();
-    private final List<SimulatedSource> liveSources = new ArrayList<>();
+    private final int mapCount;
+    private final List<Integer> liveSources = new ArrayList<>();
+    private final Set<Integer> silentSources = new HashSet<>();
     private final List<SimulatedReducer> reducers = new ArrayList<>();
-    private final Map<Integer, Location> locationsByMap = new HashMap<>();
+
+    /** By their numbers. */
+    private final List<SimulatedFile> files = new ArrayList<>();
+
     private final List<LocationDelta> deltas = new ArrayList<>();
-    private int attemptCount;
+    private int sourceCount;
+    private int entryCount;
 
     Simulation(Random random, Set<Situation> situations) {
       this.random = random;
       this.situations = situations;
-      policy = new MergePolicy(random.nextInt(2, 80), PARTITION_COUNT);
-      maxOutputBytes = pickElement(List.of(100L << 10, 1L << 20, 20L << 20));
+      mapCount = random.nextInt(2, 40);
       for (int count = random.nextInt(1, 4); count > 0; count--) {
         startSource();
       }
     }
 
-    void runJob() throws ProtocolException {
+    @Override
+    public boolean isSilent(int sourceIndex) {
+      return silentSources.contains(sourceIndex);
+    }
+
+    @Override
+    public boolean isAlive(int sourceIndex) {
+      return liveSources.contains(sourceIndex);
+    }
+
+    @Override
+    public boolean canServe(int sourceIndex, ShuffleFileInfo requested) {
+      SimulatedFile file = files.get(requested.getNumber());
+      assertThat(requested.getMergedMapsList()).isEqualTo(file.info.getMergedMapsList());
+      return requested.getStorageId() == 0
+          ? file.sourceIndexes.contains(sourceIndex)
+          : file.info.getStorageId() == requested.getStorageId();
+    }
+
+    void runJob() {
       int faultStepCount = random.nextInt(2000);
       int stepsPerFault = random.nextInt(5, 200);
       int stepsPerReducer = random.nextInt(10, 500);
@@ -75,19 +104,17 @@ final class ShuffleSimulationTest {
           injectFault();
         }
         if (reducers.size() < 5 && random.nextInt(stepsPerReducer) == 0) {
-          reducers.add(new SimulatedReducer(policy.mapCount(), sources, situations, random));
+          reducers.add(new SimulatedReducer(mapCount, this, situations, random));
         }
-        advanceSources(mayFail);
+        int mapIndex = random.nextInt(mapCount);
+        if (files.stream().noneMatch(file -> file.hasMap(mapIndex) && file.hasLocation())) {
+          runMap(mapIndex);
+        } else if (mayFail && random.nextInt(10) == 0) {
+          mergeOrReplicate(pickElement(files));
+        }
         if (!reducers.isEmpty()) {
           advanceReducer(pickElement(reducers), mayFail);
         }
-      }
-      for (SimulatedSource source : liveSources) {
-        List.copyOf(source.outputs).forEach(source::removeOutput);
-        while (!source.runningMerges.isEmpty()) {
-          source.endMerge(false);
-        }
-        assertThat(source.files).as("files that outlive all outputs").isEmpty();
       }
     }
 
@@ -95,18 +122,7 @@ final class ShuffleSimulationTest {
       return reducers.size() == 5 && reducers.stream().allMatch(SimulatedReducer::hasAllMaps);
     }
 
-    private void advanceSources(boolean mayFail) {
-      int mapIndex = random.nextInt(policy.mapCount());
-      if (!locationsByMap.containsKey(mapIndex)) {
-        publishLocation(runMap(mapIndex));
-      }
-      if (random.nextInt(4) == 0) {
-        pickElement(liveSources).endMerge(mayFail);
-      }
-    }
-
-    private void advanceReducer(SimulatedReducer reducer, boolean mayFail)
-        throws ProtocolException {
+    private void advanceReducer(SimulatedReducer reducer, boolean mayFail) {
       switch (random.nextInt(6)) {
         case 0 -> reducer.applyDeltas(deltas, mayFail && random.nextInt(50) == 0);
         case 1 -> reducer.startRequest();
@@ -114,67 +130,103 @@ final class ShuffleSimulationTest {
       }
     }
 
+    private void mergeOrReplicate(SimulatedFile file) {
+      if (file.sourceIndexes.isEmpty()) {
+        return;
+      }
+      switch (random.nextInt(4)) {
+        case 0 -> mergeOutputs(file.sourceIndexes.iterator().next());
+        case 1 -> file.sourceIndexes.add(pickElement(liveSources));
+        default -> file.info.setStorageId(file.info.getMergedMapsCount() == 0 ? 0 : entryCount);
+      }
+      appendFile(file);
+    }
+
+    /** Like the coordinator, it puts no map into two merged files. */
+    private void mergeOutputs(int sourceIndex) {
+      List<Integer> mapIndexes =
+          files.stream()
+              .filter(file -> file.sourceIndexes.contains(sourceIndex))
+              .map(file -> file.info.getTaskIndex())
+              .filter(
+                  mapIndex ->
+                      files.stream()
+                          .noneMatch(
+                              file ->
+                                  file.hasLocation()
+                                      && file.info.getMergedMapsList().contains(mapIndex)))
+              .distinct()
+              .limit(random.nextInt(2, 8))
+              .toList();
+      if (mapIndexes.size() > 1) {
+        addFile(
+            sourceIndex,
+            ShuffleFileInfo.newBuilder()
+                .setTaskIndex(mapIndexes.getFirst())
+                .addAllMergedMaps(mapIndexes));
+      }
+    }
+
     private void injectFault() {
-      SimulatedSource source = pickElement(liveSources);
-      int mapIndex = random.nextInt(policy.mapCount());
-      switch (random.nextInt(12)) {
-        case 0 -> replaceSource(source);
-        case 1, 2 -> runMap(mapIndex); // A backup that lost, and is not yet cancelled.
-        case 3, 4 -> publishLocation(runMap(mapIndex));
-        case 5, 6, 7 -> {
-          Location original = locationsByMap.get(mapIndex);
-          if (original != null) {
-            source.addOutput(original.key(), random.nextLong(1, maxOutputBytes), false);
-            publishLocation(new Location(source, original.key()));
-          }
-        }
+      switch (files.isEmpty() ? 0 : random.nextInt(8)) {
+        case 0, 1 -> replaceSource(pickElement(liveSources));
+        case 2, 3 -> runMap(random.nextInt(mapCount)); // For a slow source.
         default -> {
-          if (!source.outputs.isEmpty()) {
-            OutputKey key = pickElement(source.outputs);
-            source.removeOutput(key);
-            withdrawLocation(new Location(source, key));
+          SimulatedFile file = pickElement(files);
+          if (random.nextBoolean()) {
+            file.info.clearStorageId();
+          } else {
+            file.sourceIndexes.clear();
           }
+          appendFile(file);
         }
       }
     }
 
     private void startSource() {
-      sources.add(new SimulatedSource(sources.size(), policy, random));
-      liveSources.add(sources.getLast());
+      deltas.add(
+          createDelta()
+              .addSources(Fixtures.createSource("worker" + sourceCount, sourceCount))
+              .build());
+      liveSources.add(sourceCount++);
     }
 
-    private void replaceSource(SimulatedSource source) {
-      source.isAlive = false;
-      liveSources.remove(source);
-      source.outputs.forEach(key -> withdrawLocation(new Location(source, key)));
+    private void replaceSource(Integer sourceIndex) {
+      liveSources.remove(sourceIndex);
+      if (random.nextBoolean()) {
+        silentSources.add(sourceIndex);
+      }
+      files.forEach(file -> file.sourceIndexes.remove(sourceIndex));
+      appendEntry(LocationEntry.newBuilder().addSourceIndexes(sourceIndex));
       startSource();
     }
 
-    private Location runMap(int mapIndex) {
-      var location =
-          new Location(pickElement(liveSources), new OutputKey(mapIndex, 1, attemptCount++));
-      location
-          .source()
-          .addOutput(location.key(), random.nextLong(1, maxOutputBytes), random.nextInt(10) > 0);
-      return location;
+    private void runMap(int mapIndex) {
+      addFile(pickElement(liveSources), ShuffleFileInfo.newBuilder().setTaskIndex(mapIndex));
     }
 
-    private void publishLocation(Location location) {
-      locationsByMap.put(location.key().mapIndex(), location);
-      deltas.add(createDelta(location));
+    private void addFile(int sourceIndex, ShuffleFileInfo.Builder info) {
+      var file = new SimulatedFile();
+      file.info.mergeFrom(info.setNumber(files.size()).setLength(1L << random.nextInt(30)).build());
+      file.sourceIndexes.add(sourceIndex);
+      files.add(file);
+      appendFile(file);
     }
 
-    private void withdrawLocation(Location location) {
-      if (locationsByMap.remove(location.key().mapIndex(), location)) {
-        deltas.add(createDelta(location).toBuilder().setSourceIndexes(0, -1).build());
-      }
+    private void appendFile(SimulatedFile file) {
+      appendEntry(
+          LocationEntry.newBuilder().setFile(file.info).addAllSourceIndexes(file.sourceIndexes));
     }
 
-    private LocationDelta createDelta(Location location) {
-      return Fixtures.createDelta(
-          deltas.size(),
-          location.key().toAttempt(JobKey.getDefaultInstance()),
-          location.source().address);
+    private void appendEntry(LocationEntry.Builder entry) {
+      deltas.add(createDelta().addEntries(entry).build());
+      entryCount++;
+    }
+
+    private LocationDelta.Builder createDelta() {
+      return LocationDelta.newBuilder()
+          .setFirstSourceIndex(sourceCount)
+          .setFirstEntryIndex(entryCount);
     }
 
     private <T> T pickElement(List<T> elements) {

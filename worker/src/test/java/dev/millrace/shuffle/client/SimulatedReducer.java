@@ -2,14 +2,8 @@ package dev.millrace.shuffle.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.protocol.PartitionGroups;
 import dev.millrace.protocol.message.LocationDelta;
-import dev.millrace.protocol.message.MapAttemptList;
-import dev.millrace.shuffle.catalog.MergedOutput;
-import dev.millrace.shuffle.catalog.OutputKey;
-import dev.millrace.shuffle.catalog.ResponsePart;
-import dev.millrace.shuffle.catalog.StoredOutput;
-import java.net.ProtocolException;
+import dev.millrace.protocol.message.ShuffleFileInfo;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,55 +12,57 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The real location table and fetch plan of one partition group, with requests that advance in
- * steps.
+ * steps. Its sink treats every merged file as folded: it takes all of the file's maps, or none.
  */
 final class SimulatedReducer {
   /** What the seeds must reach for the invariants to mean anything. */
   enum Situation {
-    MERGED_SEGMENT,
+    MERGED_FILE,
+    FILE_FROM_STORAGE,
+    MISSING_FILE,
+    HEDGED_REQUEST_LOST,
+    MEMBER_FETCHED_SINGLY,
+    RESTART
+  }
 
-    UNREADABLE_MERGED_OUTPUT,
-    MISSING_OUTPUT,
-    ABORTED_AFTER_MERGED_SEGMENT
+  /** What a worker answers. */
+  interface Sources {
+    boolean isSilent(int sourceIndex);
+
+    boolean isAlive(int sourceIndex);
+
+    boolean canServe(int sourceIndex, ShuffleFileInfo file);
   }
 
   private static final class Request {
     final SourceState source;
-    final MapAttemptList maps;
-    final BitSet acceptedPositions = new BitSet();
-    final BitSet answeredPositions = new BitSet();
-    @Nullable Deque<ResponsePart> remainingParts;
-    boolean hasMergedSegment;
-    boolean isAborted;
+    final Deque<FileChoice> remainingFiles;
+    boolean hasFailed;
 
-    Request(SourceState source, MapAttemptList maps) {
+    Request(SourceState source) {
       this.source = source;
-      this.maps = maps;
+      remainingFiles = new ArrayDeque<>(source.requestedFiles);
     }
   }
 
   private final LocationTable locations;
-  private final FetchPlan plan;
-  private final List<SimulatedSource> sources;
+  private final Sources sources;
   private final Set<Situation> situations;
   private final Random random;
   private final List<Request> requests = new ArrayList<>();
   private final BitSet consumedMaps = new BitSet();
   private final long segmentBytes;
-  private final int partitionCount;
+  private FetchPlan plan;
   private int appliedDeltaCount;
 
-  SimulatedReducer(
-      int mapCount, List<SimulatedSource> sources, Set<Situation> situations, Random random) {
+  SimulatedReducer(int mapCount, Sources sources, Set<Situation> situations, Random random) {
     this.sources = sources;
     this.situations = situations;
     this.random = random;
     segmentBytes = random.nextInt(5) == 0 ? FetchPlan.LARGE_SEGMENT_BYTES : 1000;
-    partitionCount = 1 + random.nextInt(PartitionGroups.MAX_MEMBER_COUNT);
     locations = new LocationTable(mapCount);
     plan = new FetchPlan(locations, random.nextInt(512));
   }
@@ -85,94 +81,71 @@ final class SimulatedReducer {
         appliedDeltaCount < end; ) {
       locations.applyDelta(deltas.get(appliedDeltaCount++));
     }
-    plan.applyLocationChanges(
-        0,
-        0,
-        source ->
-            requests.stream()
-                .filter(request -> request.source.equals(source))
-                .forEach(request -> request.isAborted = true));
+    plan.applyLocationChanges(0, 0);
     plan.findReadySources(0);
+    if (appliedDeltaCount == deltas.size() && plan.hasInseparableMap()) {
+      situations.add(Situation.RESTART);
+      requests.clear();
+      consumedMaps.clear();
+      plan = new FetchPlan(locations, random.nextInt(512));
+    }
   }
 
   void startRequest() {
     SourceState source = plan.takeReadySource(0);
-    MapAttemptList maps = source == null ? null : plan.startRequest(source);
-    if (source != null && maps != null) {
-      requests.add(new Request(source, maps));
+    if (source != null && plan.tryStartRequest(source, 0)) {
+      requests.add(new Request(source));
     }
   }
 
-  /** Advances a random request by one part. An aborted request may still deliver some. */
-  void advanceRequest(boolean mayFail) throws ProtocolException {
+  /** Advances a random request by one part. A silent source never ends one. */
+  void advanceRequest(boolean mayFail) {
     if (requests.isEmpty()) {
       return;
     }
     Request request = requests.get(random.nextInt(requests.size()));
-    SimulatedSource source = sources.get(request.source.source.getPort());
-    List<OutputKey> keys = OutputKey.listKeys(request.maps);
-    Deque<ResponsePart> parts = request.remainingParts;
-    if (!source.isAlive
-        || (request.isAborted && random.nextBoolean())
-        || (mayFail && random.nextInt(30) == 0)) {
-      if (request.hasMergedSegment) {
-        situations.add(Situation.ABORTED_AFTER_MERGED_SEGMENT);
-      }
-      finishRequest(request);
-    } else if (parts == null) {
-      request.remainingParts = new ArrayDeque<>(source.planResponse(keys, partitionCount));
-    } else if (parts.isEmpty()) {
-      assertThat(request.answeredPositions.cardinality())
-          .as("answered maps")
-          .isEqualTo(keys.size());
-      finishRequest(request);
+    int sourceIndex = request.source.source.getPort();
+    if (request.remainingFiles.isEmpty()) {
+      finishRequest(request, !request.hasFailed);
+    } else if (plan.isRequestObsolete(request.source) && random.nextBoolean()) {
+      finishRequest(request, false);
+    } else if (sources.isSilent(sourceIndex)) {
+      plan.degradeSource(request.source, SourceState.Health.values()[random.nextInt(1, 3)]);
+    } else if (!sources.isAlive(sourceIndex) || (mayFail && random.nextInt(30) == 0)) {
+      request.source.failureCount++;
+      finishRequest(request, false);
+    } else if (mayFail && random.nextInt(10) == 0) {
+      plan.degradeSource(request.source, SourceState.Health.LATE);
     } else {
-      receivePart(request, keys, source, parts);
+      receivePart(request, sourceIndex, request.remainingFiles.remove());
     }
   }
 
-  private void receivePart(
-      Request request, List<OutputKey> keys, SimulatedSource source, Deque<ResponsePart> parts) {
-    ResponsePart part = parts.remove();
-    StoredOutput output = part.output();
-    List<OutputKey> content = output == null ? List.of() : source.readFile(output);
-    if (output instanceof MergedOutput merged) {
-      if (content.isEmpty()) {
-        situations.add(Situation.UNREADABLE_MERGED_OUTPUT);
-        source.catalog.rejectOutput(merged);
-        part.splitByMap().forEach(parts::addFirst);
-        return;
+  private void receivePart(Request request, int sourceIndex, FileChoice choice) {
+    int[] mapIndexes = choice.file.mapIndexes;
+    if (!sources.canServe(sourceIndex, choice.describeFile())) {
+      situations.add(Situation.MISSING_FILE);
+      request.hasFailed = true;
+    } else if (Arrays.stream(mapIndexes).anyMatch(consumedMaps::get)) {
+      situations.add(Situation.HEDGED_REQUEST_LOST);
+    } else {
+      Arrays.stream(mapIndexes).forEach(consumedMaps::set);
+      plan.acceptFile(choice, segmentBytes * mapIndexes.length);
+      assertThat(plan.getFetchedCount()).as("counted maps").isEqualTo(consumedMaps.cardinality());
+      if (mapIndexes.length > 1) {
+        situations.add(choice.storageId == 0 ? Situation.MERGED_FILE : Situation.FILE_FROM_STORAGE);
+      } else if (locations.getFiles(mapIndexes[0]).stream()
+          .anyMatch(file -> file.mapIndexes.length > 1)) {
+        situations.add(Situation.MEMBER_FETCHED_SINGLY);
       }
-      request.hasMergedSegment = true;
-      situations.add(Situation.MERGED_SEGMENT);
     }
-    for (int position : part.positions()) {
-      assertThat(request.answeredPositions.get(position))
-          .as("a position is answered twice")
-          .isFalse();
-      request.answeredPositions.set(position);
-    }
-    if (content.isEmpty()) {
-      situations.add(Situation.MISSING_OUTPUT);
-      return;
-    }
-    assertThat(content)
-        .as("the attempts in a segment")
-        .isEqualTo(Arrays.stream(part.positions()).mapToObj(keys::get).toList());
-    for (OutputKey key : content) {
-      assertThat(consumedMaps.get(key.mapIndex())).as("a map is consumed twice").isFalse();
-      consumedMaps.set(key.mapIndex());
-    }
-    Arrays.stream(part.positions()).forEach(request.acceptedPositions::set);
   }
 
-  private void finishRequest(Request request) {
+  private void finishRequest(Request request, boolean hasSucceeded) {
     requests.remove(request);
-    plan.finishRequest(
-        request.source,
-        request.maps,
-        request.acceptedPositions,
-        segmentBytes * request.acceptedPositions.cardinality(),
-        0);
+    if (hasSucceeded) {
+      request.source.failureCount = 0;
+    }
+    plan.finishRequest(request.source, hasSucceeded, 0);
   }
 }

@@ -1,6 +1,7 @@
 package dev.millrace.shuffle.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.api.Emitter;
 import dev.millrace.api.Job;
@@ -8,13 +9,14 @@ import dev.millrace.api.Line;
 import dev.millrace.api.Output;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.protocol.MapFingerprint;
+import dev.millrace.protocol.ShuffleFiles;
 import dev.millrace.protocol.config.HostPort;
-import dev.millrace.protocol.message.AttemptEnded;
-import dev.millrace.protocol.message.AttemptResult;
+import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.DefineJob;
-import dev.millrace.protocol.message.MapResult;
+import dev.millrace.protocol.message.LocationDelta;
 import dev.millrace.protocol.message.OutputLost;
+import dev.millrace.protocol.message.ShuffleFileInfo;
 import dev.millrace.protocol.message.ShuffleSource;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.runtime.javajob.JavaProgramLoader;
@@ -33,9 +35,11 @@ import dev.millrace.shuffle.segment.PartitionRange;
 import dev.millrace.shuffle.segment.SegmentSink;
 import dev.millrace.shuffle.server.JobOutputs;
 import dev.millrace.shuffle.server.ShuffleServer;
+import dev.millrace.shuffle.server.StorageReplicas;
 import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.FileSystem;
 import dev.millrace.storage.InputFile;
+import dev.millrace.storage.ObjectStore;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.routing.RoutingStorage;
 import dev.millrace.table.manifest.InputSplit;
@@ -60,7 +64,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Real map and reduce tasks, joined by real shuffle servers and a real fetcher. */
-final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
+final class ShuffleHarness
+    implements AutoCloseable, PartitionFetcher.Listener, StorageReplicas.Access {
   /** Writes each {@code key TAB value} line again, so that the order of values shows. */
   public static final class IdentityJob implements Job<String, String> {
     @Override
@@ -81,6 +86,7 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
   final ShuffleKeys keys;
 
   final AtomicInteger rejectedSegmentCount = new AtomicInteger();
+  final AtomicInteger storageAccessCount = new AtomicInteger();
   final BlockingQueue<OutputLost> losses = new LinkedBlockingQueue<>();
   final BlockingQueue<String> failures = new LinkedBlockingQueue<>();
 
@@ -99,7 +105,10 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
 
   ShuffleHarness(Path directory, int mapCount, int reducerCount, boolean isEncrypted) {
     this.directory = directory;
-    job = Fixtures.createJob(mapCount, reducerCount).build();
+    job =
+        Fixtures.createJob(mapCount, reducerCount)
+            .setAttemptDirectoryUri(StoragePath.of(directory).toString())
+            .build();
     keys = new ShuffleKeys(job, isEncrypted);
     locations = new LocationTable(mapCount);
     program = JavaProgramLoader.copyProgram(IdentityJob.class, Map.of(), directory);
@@ -113,7 +122,8 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
     servers.add(server);
     server.startAccepting((_, _) -> CoordinatorMessage.getDefaultInstance());
     return new Server(
-        Fixtures.createSource(workerId, server.getPort()), server.addJob(job, keys, losses::add));
+        Fixtures.createSource(workerId, server.getPort()),
+        server.addJob(job, keys, this, losses::add));
   }
 
   void stopServer(int index) {
@@ -133,15 +143,60 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
     new MapTask(createDefinition(mapIndex), createResources(mapMemory), split, 0, output).run();
     server
         .outputs()
-        .addOutput(
-            AttemptEnded.newBuilder()
-                .setAttempt(Fixtures.createAttempt(job, TaskKind.MAP, mapIndex, attemptNumber))
-                .setResult(
-                    AttemptResult.newBuilder()
-                        .setMap(MapResult.newBuilder().setStoredBytes(Files.size(output))))
-                .build(),
-            output);
+        .addOutput(Fixtures.createAttempt(job, TaskKind.MAP, mapIndex, attemptNumber), output);
     return output;
+  }
+
+  /** Has {@code server} merge the first attempts of these maps into {@code merged-NUMBER}. */
+  ShuffleFileInfo mergeMaps(Server server, int number, List<Integer> mapIndexes) {
+    AttemptId id = Fixtures.createAttempt(job, TaskKind.MAP, mapIndexes.getFirst(), number);
+    List<ShuffleFileInfo> inputs =
+        mapIndexes.stream()
+            .map(index -> ShuffleFiles.newBuilder(id).setTaskIndex(index).setNumber(0).build())
+            .toList();
+    Path file = directory.resolve("merged-" + number);
+    var length = new CompletableFuture<Long>();
+    server.outputs().startMerge(inputs, file, length::complete);
+    ShuffleFileInfo merged =
+        ShuffleFiles.newBuilder(id).addAllMergedMaps(mapIndexes).setLength(length.join()).build();
+    server.outputs().addOutput(id, file);
+    return merged;
+  }
+
+  ShuffleFileInfo uploadFile(Server server, ShuffleFileInfo file) {
+    ShuffleFileInfo stored = file.toBuilder().setStorageId(file.getNumber()).build();
+    var length = new CompletableFuture<Long>();
+    server.outputs().uploadFile(stored, length::complete);
+    assertThat(length.join()).isEqualTo(file.getLength());
+    return stored;
+  }
+
+  @Override
+  public ObjectStore getStorage() {
+    storageAccessCount.incrementAndGet();
+    return storage;
+  }
+
+  @Override
+  public Path getLocalDirectory() {
+    return directory;
+  }
+
+  void publishFile(ShuffleSource source, ShuffleFileInfo file) {
+    locations.applyDelta(Fixtures.createDelta(entryCount++, job.getJob(), file, source));
+  }
+
+  /** Lists the file without any location. */
+  void withdrawFile(ShuffleFileInfo file) {
+    LocationDelta.Builder delta =
+        Fixtures.createDelta(
+            entryCount++,
+            job.getJob(),
+            file.toBuilder().clearStorageId().build(),
+            ShuffleSource.getDefaultInstance())
+            .toBuilder();
+    delta.getEntriesBuilder(0).clearSourceIndexes();
+    locations.applyDelta(delta.build());
   }
 
   void publishLocation(ShuffleSource source, int mapIndex, int attemptNumber) {

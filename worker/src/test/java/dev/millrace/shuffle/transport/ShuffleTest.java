@@ -5,16 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import dev.millrace.protocol.ShuffleFiles;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FetchRequest;
-import dev.millrace.protocol.message.MapAttemptList;
+import dev.millrace.protocol.message.ShuffleFileInfo;
 import dev.millrace.protocol.message.SignedRequest;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.protocol.transport.Frames;
 import dev.millrace.shuffle.client.PartitionFetcher;
 import dev.millrace.shuffle.segment.PartitionRange;
-import dev.millrace.shuffle.server.ShuffleStatistics;
 import dev.millrace.worker.Fixtures;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -44,7 +44,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 final class ShuffleTest {
-  private static final int RESPONSE_HEADER_BYTES = 18;
+  private static final int RESPONSE_HEADER_BYTES = 14;
 
   @TempDir Path directory;
 
@@ -165,12 +165,7 @@ final class ShuffleTest {
     try (var harness = new ShuffleHarness(directory, 1, 1, false)) {
       ShuffleHarness.Server server = harness.startServer("a");
       Path file = harness.runMap(server, 0, 0, "key\t" + "old".repeat(100));
-      byte[] bytes = Files.readAllBytes(file);
-      bytes[bytes.length / 2] ^= 1;
-      Files.write(file, damage.equals("flip") ? bytes : Arrays.copyOf(bytes, bytes.length / 2));
-      if (damage.equals("delete")) {
-        Files.delete(file);
-      }
+      damageFile(file, damage);
       harness.publishLocation(server.source(), 0, 0);
       CompletableFuture<String> rows = harness.startReduce(0);
       assertThat(harness.losses.take().getAttempt())
@@ -183,31 +178,89 @@ final class ShuffleTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"none", "flip", "delete"})
-  void mergesInTheBackgroundAndFallsBackIfTheResultIsDamaged(String damage) throws Exception {
-    try (var harness = new ShuffleHarness(directory, 520, 1, true)) {
-      List<ShuffleHarness.Server> servers =
-          List.of(harness.startServer("a"), harness.startServer("b"));
-      for (int mapIndex = 0; mapIndex < 520; mapIndex++) {
-        harness.runMap(servers.get(mapIndex % 2), mapIndex, 0, "key\t" + mapIndex);
-        harness.publishLocation(servers.get(mapIndex % 2).source(), mapIndex, 0);
+  void prefersAMergedFileAndFetchesItsMapsSinglyIfItIsDamaged(String damage) throws Exception {
+    try (var harness = new ShuffleHarness(directory, 20, 1, true)) {
+      ShuffleHarness.Server server = harness.startServer("a");
+      for (int mapIndex = 0; mapIndex < 20; mapIndex++) {
+        harness.runMap(server, mapIndex, 0, "key\t" + mapIndex);
+        harness.publishLocation(server.source(), mapIndex, 0);
       }
-      ShuffleStatistics statistics = servers.getFirst().outputs().getStatistics();
-      await().atMost(Duration.ofMinutes(1)).until(() -> statistics.getMergeCount() == 1);
-      Path merged = directory.resolve("a/merged-0");
-      if (damage.equals("flip")) {
-        byte[] bytes = Files.readAllBytes(merged);
-        bytes[bytes.length / 2] ^= 1;
-        Files.write(merged, bytes);
-      } else if (damage.equals("delete")) {
-        Files.delete(merged);
+      ShuffleFileInfo merged = harness.mergeMaps(server, 7, List.of(18, 2, 4, 11));
+      harness.publishFile(server.source(), merged);
+      damageFile(directory.resolve("merged-7"), damage);
+
+      CompletableFuture<String> rows = harness.startReduce(0);
+      if (!damage.equals("none")) {
+        assertThat(harness.losses.take().getAttempt().getNumber()).isEqualTo(7);
+        harness.withdrawFile(merged);
       }
 
-      assertThat(harness.startReduce(0).get().lines())
-          .containsExactlyElementsOf(IntStream.range(0, 520).mapToObj(i -> "key\t" + i).toList());
+      assertThat(rows.get().lines())
+          .containsExactlyElementsOf(IntStream.range(0, 20).mapToObj(i -> "key\t" + i).toList());
       assertThat(harness.losses).isEmpty();
       if (damage.equals("none")) {
-        assertThat(statistics.getMergedSegmentCount()).isEqualTo(1);
-        assertThat(statistics.getSingleSegmentCount()).isEqualTo(4);
+        assertThat(server.outputs().getStatistics().getMergedSegmentCount()).isEqualTo(1);
+        assertThat(server.outputs().getStatistics().getSingleSegmentCount()).isEqualTo(16);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "flip", "truncate", "delete", "swap"})
+  void hedgesASilentSourceAtStorageWhichOneWorkerReadsOnce(String damage) throws Exception {
+    try (var harness = new ShuffleHarness(directory, 3, 1, true);
+        ServerSocket silent = new ServerSocket(0, 9, InetAddress.getLoopbackAddress())) {
+      ShuffleHarness.Server lost = harness.startServer("lost");
+      ShuffleHarness.Server survivor = harness.startServer("survivor");
+      for (int mapIndex = 0; mapIndex < 3; mapIndex++) {
+        harness.runMap(lost, mapIndex, 0, "key\t" + mapIndex);
+      }
+      ShuffleFileInfo stored = harness.uploadFile(lost, harness.mergeMaps(lost, 7, List.of(0, 2)));
+      Path replica = directory.resolve(ShuffleFiles.formatStorageName(stored.getStorageId()));
+      damageFile(replica, damage);
+      if (damage.equals("swap")) {
+        harness.mergeMaps(lost, 8, List.of(0, 1));
+        Files.move(directory.resolve("merged-8"), replica, StandardCopyOption.REPLACE_EXISTING);
+      }
+      harness.runMap(survivor, 1, 0, "key\t1");
+      harness.publishFile(Fixtures.createSource("lost", silent.getLocalPort()), stored);
+      harness.publishLocation(survivor.source(), 1, 0);
+
+      CompletableFuture<String> rows = harness.startReduce(0);
+      if (!damage.equals("none")) {
+        assertThat(harness.losses.take().getStorageId()).isEqualTo(stored.getStorageId());
+        harness.withdrawFile(stored);
+        for (int mapIndex : List.of(0, 2)) {
+          harness.runMap(survivor, mapIndex, 1, "key\t" + mapIndex);
+          harness.publishLocation(survivor.source(), mapIndex, 1);
+        }
+      }
+
+      assertThat(rows.get()).isEqualTo("key\t0\nkey\t1\nkey\t2\n");
+      assertThat(harness.startReduce(0).get()).isEqualTo(rows.get());
+      assertThat(harness.storageAccessCount).as("one upload and one download").hasValue(2);
+    }
+  }
+
+  @Test
+  void asksForARestartIfOnlyAMergedFileHasAMapWhoseSiblingItHolds() throws Exception {
+    try (var harness = new ShuffleHarness(directory, 2, 1, false)) {
+      ShuffleHarness.Server server = harness.startServer("a");
+      harness.runMap(server, 0, 0, "key\t0");
+      harness.runMap(server, 1, 0, "key\t1");
+      harness.publishLocation(server.source(), 0, 0);
+      try (PartitionFetcher fetcher =
+          harness.createFetcher(
+              new PartitionRange(0, 1),
+              (_, _, lengths, input) -> input.readNBytes((int) lengths[0]).length > 0)) {
+        fetcher.start();
+        await().atMost(Duration.ofMinutes(1)).until(() -> fetcher.getFetchedMapCount() == 1);
+        harness.publishFile(server.source(), harness.mergeMaps(server, 7, List.of(0, 1)));
+
+        await()
+            .forever()
+            .until(() -> harness.failures.stream().anyMatch(text -> text.contains("starts again")));
+        assertThat(fetcher.getFetchedMapCount()).isEqualTo(1);
       }
     }
   }
@@ -254,7 +307,7 @@ final class ShuffleTest {
   }
 
   @Test
-  void mergedOutputsYieldExactlyTheNamedAttempts() throws Exception {
+  void mergedFilesYieldExactlyTheNamedAttempts() throws Exception {
     try (var harness = new ShuffleHarness(directory, 70, 100, false)) {
       ShuffleHarness.Server server = harness.startServer("a");
       List<String> expectedRows = new ArrayList<>();
@@ -264,20 +317,20 @@ final class ShuffleTest {
           rows.add(key + "\t" + mapIndex);
         }
         expectedRows.addAll(rows);
-        harness.runMap(server, mapIndex, 0, "1\tlosing attempt");
-        harness.runMap(server, mapIndex, 1, String.join("\n", rows));
-        harness.publishLocation(server.source(), mapIndex, 1);
+        harness.runMap(server, mapIndex, 1, "1\tlosing attempt");
+        harness.runMap(server, mapIndex, 0, String.join("\n", rows));
       }
+      harness.publishFile(
+          server.source(), harness.mergeMaps(server, 7, IntStream.range(0, 70).boxed().toList()));
+
       List<String> rows = new ArrayList<>();
       for (int partition = 0; partition < 100; partition++) {
         rows.addAll(harness.startReduce(partition).get().lines().toList());
       }
+
       assertThat(rows.stream().sorted().toList())
           .isEqualTo(expectedRows.stream().sorted().toList());
       assertThat(harness.rejectedSegmentCount).hasValue(0);
-      ShuffleStatistics statistics = server.outputs().getStatistics();
-      await().atMost(Duration.ofMinutes(1)).until(() -> statistics.getMergeCount() == 1);
-      assertThat(statistics.getMergedSegmentCount()).isPositive();
     }
   }
 
@@ -419,6 +472,19 @@ final class ShuffleTest {
     }
   }
 
+  private static void damageFile(Path file, String damage) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    switch (damage) {
+      case "flip" -> {
+        bytes[bytes.length - 10] ^= 1;
+        Files.write(file, bytes);
+      }
+      case "truncate" -> Files.write(file, Arrays.copyOf(bytes, bytes.length / 2));
+      case "delete" -> Files.delete(file);
+      default -> {}
+    }
+  }
+
   private static TransferTotal findTransfer(PartitionFetcher fetcher, String workerId) {
     return fetcher.listTransfers().stream()
         .filter(total -> total.getPeerWorkerId().equals(workerId))
@@ -430,23 +496,16 @@ final class ShuffleTest {
   private static byte[] startResponse(long segmentLength) {
     return ByteBuffer.allocate(RESPONSE_HEADER_BYTES)
         .putShort((short) 0)
-        .putInt(1)
         .putInt(0)
         .putLong(segmentLength)
         .array();
   }
 
   private static FetchRequest createRequest(int mapIndex) {
-    MapAttemptList maps =
-        MapAttemptList.newBuilder()
-            .addMapIndexes(mapIndex)
-            .addAttemptEpochs(1)
-            .addAttemptNumbers(0)
-            .build();
     return FetchRequest.newBuilder()
         .setPartitionCount(1)
         .setSourceWorkerId("a")
-        .setMaps(maps.toByteString())
+        .addFiles(ShuffleFileInfo.newBuilder().setTaskIndex(mapIndex).setEpoch(1))
         .build();
   }
 

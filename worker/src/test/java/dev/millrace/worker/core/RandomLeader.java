@@ -4,6 +4,7 @@ import static dev.millrace.worker.core.WorkerInvariant.ENDED_EXACTLY_ONCE;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.millrace.protocol.ShuffleFiles;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.CoordinatorMessage;
@@ -17,6 +18,7 @@ import dev.millrace.protocol.message.LocationRequest;
 import dev.millrace.protocol.message.Program;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.Registered;
+import dev.millrace.protocol.message.ShuffleFileWritten;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.WorkerMessage;
@@ -63,7 +65,7 @@ final class RandomLeader {
   /** The attempts that a shared executor had when it exited. */
   final Set<AttemptId> interruptedAttempts = new HashSet<>();
 
-  final Set<AttemptId> requestedCopies = new HashSet<>();
+  final Set<AttemptId> requestedFiles = new HashSet<>();
   final Set<JobKey> activeJobs = new LinkedHashSet<>();
 
   private final EventSchedule schedule;
@@ -136,7 +138,7 @@ final class RandomLeader {
     LocationDelta.Builder delta =
         LocationDelta.newBuilder().setJob(job).setFirstEntryIndex(firstIndex);
     for (int index = firstIndex; index < endIndex; index++) {
-      delta.addMapIndexes(index).addSourceIndexes(0).addAttemptEpochs(1).addAttemptNumbers(0);
+      delta.addEntriesBuilder().addSourceIndexes(0).getFileBuilder().setTaskIndex(index);
     }
     return delta.build();
   }
@@ -218,7 +220,7 @@ final class RandomLeader {
     if (activeJobs.add(job)) {
       defineJob(job);
     }
-    // Few IDs, so that copies of one output overlap with its deletions.
+    // Few IDs, so that replicas of one output overlap with its deletions.
     AttemptId remoteMap = AttemptId.newBuilder().setJob(job).setNumber(1_000_000).build();
     switch (schedule.random.nextInt(16)) {
       case 0 -> removeJob(job);
@@ -228,7 +230,7 @@ final class RandomLeader {
         attempts.add(remoteMap);
         cancelAttempt(schedule.pickElement(attempts));
       }
-      case 4, 5, 6 -> requestCopy(remoteMap);
+      case 4, 5, 6 -> requestReplica(remoteMap);
       case 7, 8 -> addLocation(job);
       default -> startAttempt(job);
     }
@@ -238,7 +240,7 @@ final class RandomLeader {
     activeJobs.remove(job);
     runningAttempts.stream().filter(id -> id.getJob().equals(job)).forEach(cancelledAttempts::add);
     finishedAttempts.removeIf(id -> id.getJob().equals(job));
-    requestedCopies.removeIf(id -> id.getJob().equals(job));
+    requestedFiles.removeIf(id -> id.getJob().equals(job));
     sendCommand(command -> command.getRemoveJobBuilder().setJob(job));
   }
 
@@ -282,16 +284,20 @@ final class RandomLeader {
       cancelledAttempts.add(attempt);
     }
     finishedAttempts.remove(attempt);
-    requestedCopies.remove(attempt);
+    requestedFiles.remove(attempt);
     sendCommand(command -> command.getCancelAttemptBuilder().setAttempt(attempt));
     WorkerInvariant.CANCELLATION_IS_FINAL.check(!runningAttempts.contains(attempt), attempt);
   }
 
-  private void requestCopy(AttemptId attempt) {
+  private void requestReplica(AttemptId attempt) {
     if (hasMapOutput(attempt) && requestRegistration().getJobsList().contains(attempt.getJob())) {
-      requestedCopies.add(attempt);
+      requestedFiles.add(attempt);
       sendCommand(
-          command -> command.getCopyOutputBuilder().getInventoryEntryBuilder().setAttempt(attempt));
+          command ->
+              command
+                  .getWriteShuffleFileBuilder()
+                  .setJob(attempt.getJob())
+                  .setFile(ShuffleFiles.newBuilder(attempt).setLength(1)));
     }
   }
 
@@ -331,11 +337,12 @@ final class RandomLeader {
           finishedAttempts.add(attempt);
         }
       }
-      case COPY_ENDED -> {
-        ENDED_EXACTLY_ONCE.check(
-            requestedCopies.remove(message.getCopyEnded().getAttempt()), message);
-        if (message.getCopyEnded().getSucceeded()) {
-          finishedAttempts.add(message.getCopyEnded().getAttempt());
+      case SHUFFLE_FILE_WRITTEN -> {
+        ShuffleFileWritten written = message.getShuffleFileWritten();
+        AttemptId id = ShuffleFiles.getId(written.getJob(), written.getFile());
+        ENDED_EXACTLY_ONCE.check(requestedFiles.remove(id), message);
+        if (written.getFile().getLength() > 0) {
+          finishedAttempts.add(id);
         }
       }
       case OUTPUT_LOST -> finishedAttempts.remove(message.getOutputLost().getAttempt());

@@ -7,7 +7,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.millrace.protocol.message.ArtifactChunk;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptId;
-import dev.millrace.protocol.message.CopyOutput;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.JobKey;
@@ -16,6 +15,7 @@ import dev.millrace.protocol.message.LocationHint;
 import dev.millrace.protocol.message.LocationQuery;
 import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.protocol.message.TransferTotal;
+import dev.millrace.protocol.message.WriteShuffleFile;
 import dev.millrace.runtime.sequential.SequentialWriter.Outcome;
 import dev.millrace.shuffle.transport.Download;
 import dev.millrace.storage.identity.OsAccount;
@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Two disks, the installer and the shuffle server, in memory. Their work is delayed, and can fail.
@@ -154,9 +155,9 @@ final class SimulatedMachine implements Disks, Installer, Shuffle {
   }
 
   @Override
-  public void addOutput(AttemptEnded ended, Path file) {
-    checkServed(ended.getAttempt().getJob());
-    servedOutputs.put(ended.getAttempt(), file);
+  public void addOutput(AttemptId id, Path file) {
+    checkServed(id.getJob());
+    servedOutputs.put(id, file);
   }
 
   @Override
@@ -170,28 +171,25 @@ final class SimulatedMachine implements Disks, Installer, Shuffle {
   }
 
   @Override
-  public Download startDownload(CopyOutput command, Path file, Consumer<Boolean> callback) {
-    checkServed(command.getInventoryEntry().getAttempt().getJob());
+  public Download startWrite(WriteShuffleFile command, Path file, LongConsumer callback) {
+    checkServed(command.getJob());
     schedule.addEvent(
         () -> {
           boolean isCreated = directories.contains(file.getParent()) && files.add(file);
-          boolean isComplete = isCreated && !schedule.drawFault(5);
-          diskQueue.add(() -> callback.accept(isComplete));
+          long length = isCreated && !schedule.drawFault(5) ? 1 : 0;
+          diskQueue.add(() -> callback.accept(length));
         });
-    return new Download() {
-      @Override
-      public long getReceivedBytes() {
-        return 0;
-      }
+    return () -> {}; // The last byte may have arrived already.
+  }
 
-      @Override
-      public long getWaitNanos() {
-        return 0;
-      }
+  @Override
+  public void startUpload(WriteShuffleFile command, LongConsumer callback) {
+    throw new UnsupportedOperationException("An upload changes no state of the worker");
+  }
 
-      @Override
-      public void cancel() {} // The last byte may have arrived already.
-    };
+  @Override
+  public void setStorageTokens(JobKey job, ByteString tokens) {
+    checkServed(job);
   }
 
   @Override

@@ -67,7 +67,7 @@ final class SimulatedThread {
         LocationDelta delta = command.getLocationDelta();
         EXECUTOR_IS_PREPARED.checkEqual(
             delta.getFirstEntryIndex(), entryCounts.getOrDefault(delta.getJob(), -1));
-        entryCounts.merge(delta.getJob(), delta.getMapIndexesCount(), Integer::sum);
+        entryCounts.merge(delta.getJob(), delta.getEntriesCount(), Integer::sum);
       }
       case RUN_ATTEMPT -> acceptAttempt(command.getRunAttempt());
       case CANCEL_ATTEMPT -> cancelledMembers.add(command.getCancelAttempt());

@@ -157,7 +157,7 @@ final class WorkerSimulationTest {
       NOTHING_LEAKS.check(
           executors.stream().allMatch(executor -> executor.countCancelledGroups() == 0),
           "an executor still runs a cancelled group");
-      WorkerInvariant.ENDED_EXACTLY_ONCE.checkEqual(leader.requestedCopies, Set.of());
+      WorkerInvariant.ENDED_EXACTLY_ONCE.checkEqual(leader.requestedFiles, Set.of());
       WorkerInvariant.DEFINED_JOB_IS_SERVED.checkEqual(
           Set.copyOf(leader.requestRegistration().getJobsList()), leader.activeJobs);
       INVENTORY_MATCHES_FILES.checkEqual(

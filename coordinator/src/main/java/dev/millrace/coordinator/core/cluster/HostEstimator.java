@@ -25,7 +25,7 @@ public final class HostEstimator {
   private final LogicalClock clock;
   private final Cluster cluster;
   private final PeerComparator comparator = new PeerComparator();
-  private final FetchQueues fetchQueues = new FetchQueues();
+
   private final Set<Gauge> slowGauges = new LinkedHashSet<>();
 
   /** The hosts whose disks have been busy since the previous window ended. */
@@ -45,11 +45,6 @@ public final class HostEstimator {
   /** Returns the median bytes in a millisecond that a disk or link delivers, or 0 if unknown. */
   public double getTypicalRate(Resource resource) {
     return comparator.getTypicalRate(resource);
-  }
-
-  /** See {@link FetchQueues}. */
-  public List<Worker> getBackloggedSources() {
-    return fetchQueues.getBackloggedSources();
   }
 
   public void onHeartbeat(Worker worker, Heartbeat heartbeat) {
@@ -99,7 +94,6 @@ public final class HostEstimator {
       compareDisks();
       comparator.endWindow((double) windowMillis, windowStartMillis);
       selectSlowGauges();
-      fetchQueues.endWindow((double) windowMillis, cluster.getWorkers());
     }
   }
 
@@ -160,15 +154,12 @@ public final class HostEstimator {
   private List<Gauge> traceFetch(TransferTotal increment, Worker receiver) {
     Worker source = cluster.findWorker(increment.getPeerWorkerId());
     boolean isRemote = source != null && !source.equals(receiver);
-    if (source != null && isRemote) {
-      fetchQueues.addWait(source, (double) increment.getWaitNanos() / 1e6);
-      if (increment.getByteCount() > 0) {
-        source.recordDelivery(clock.getActiveMillis());
-      }
+    if (source != null && isRemote && increment.getByteCount() > 0) {
+      source.recordDelivery(clock.getActiveMillis());
     }
     if (cluster.hasComparableHosts()) {
       Host host = source == null ? null : source.getHost();
-      // A seek for a small segment takes far longer than any link.
+      // The source announces only its waits before a part, and a seek takes longer than any link.
       if (source != null && source.isServingFromDisk()) {
         return addDisk(host, List.of());
       }

@@ -21,8 +21,8 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
- * The only way to start work that serves nothing but speed: backups, reruns of maps whose output is
- * not lost, and copies. It admits such work to idle capacity, within fixed limits, and withdraws it
+ * The only way to start work that serves nothing but speed: backups, and reruns of maps whose
+ * output is not lost. It admits such work to idle capacity, within fixed limits, and withdraws it
  * when its cause has gone. See {@code journal/decisions/extra-work.md}.
  */
 public final class ExtraWorkGate {
@@ -43,9 +43,6 @@ public final class ExtraWorkGate {
 
   /** Exceeds the pauses of a healthy machine. */
   private static final long MAX_PAUSE_MILLIS = 3_000;
-
-  /** Such a copy costs a request, but no noticeable bandwidth. */
-  private static final long SMALL_COPY_BYTES = 2 << 20;
 
   /** What the jobs of one priority and above use. Lower priorities count as idle capacity. */
   private static final class Load {
@@ -127,17 +124,6 @@ public final class ExtraWorkGate {
         map.setNextReason(AttemptReason.SLOW_SOURCE);
       }
     }
-  }
-
-  /** Returns whether a map's output of {@code byteCount} bytes may be copied now. */
-  public boolean tryAdmitCopy(Task map, long byteCount) {
-    Load load = getLoad(map.getJob());
-    if (load.hasOtherRunnableJob(map.getJob())) {
-      return refuseWork(map, RefusalReason.SLOTS_BUSY);
-    }
-    return byteCount <= SMALL_COPY_BYTES
-        || load.fetchingReducerCount == 0
-        || refuseWork(map, RefusalReason.LINKS_BUSY);
   }
 
   /** Withdraws the work whose cause has gone, and discards the measured load. */

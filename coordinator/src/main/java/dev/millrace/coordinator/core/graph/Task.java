@@ -22,7 +22,7 @@ public final class Task {
   public enum OutputState {
     MISSING,
     AVAILABLE,
-    /** It is available, but the map runs again because its holder is slow or unreachable. */
+    /** It is available, but the map runs again because its worker is slow or unreachable. */
     REPLACING
   }
 
@@ -96,6 +96,11 @@ public final class Task {
 
   public List<Host> getLocalHosts() {
     return localHosts;
+  }
+
+  /** Returns the latest attempts, the oldest first. */
+  public List<Attempt> getAttempts() {
+    return attempts;
   }
 
   public List<Attempt> getRunning() {

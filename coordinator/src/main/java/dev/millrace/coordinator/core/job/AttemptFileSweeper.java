@@ -5,6 +5,7 @@ import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.protocol.AttemptNames;
+import dev.millrace.protocol.ShuffleFiles;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.table.StorageResult;
 import java.util.Collections;
@@ -16,8 +17,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Deletes the output files of attempts that were lost, or finished without winning. If a lost
- * worker returns with such a result, the assembly finds its file missing, and the task runs again.
+ * Deletes the replicas of shuffle files, and the output files of attempts that were lost, or
+ * finished without winning. If a lost worker returns with such a result, the assembly finds its
+ * file missing, and the task runs again.
  */
 final class AttemptFileSweeper {
   /** Group 1 is the attempt's name. Files of skipped records do not match. */
@@ -79,9 +81,13 @@ final class AttemptFileSweeper {
       }
     }
     return names.stream()
-        .map(OUTPUT_FILE_NAME::matcher)
-        .filter(name -> name.matches() && !liveAttempts.contains(name.group(1)))
-        .map(Matcher::group)
+        .filter(
+            name -> {
+              Matcher output = OUTPUT_FILE_NAME.matcher(name);
+              return output.matches()
+                  ? !liveAttempts.contains(output.group(1))
+                  : name.startsWith(ShuffleFiles.STORAGE_NAME_PREFIX);
+            })
         .toList();
   }
 

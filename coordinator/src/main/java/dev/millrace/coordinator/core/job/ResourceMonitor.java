@@ -85,6 +85,7 @@ public final class ResourceMonitor {
       return;
     }
     overflow.isSweeping = true;
+    scheduler.abandonStorageReplicas(scheduled);
     new AttemptFileSweeper(driver.storage, scheduled)
         .sweepFiles(
             hasDeleted -> {

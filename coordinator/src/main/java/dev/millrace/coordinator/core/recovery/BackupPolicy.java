@@ -12,8 +12,6 @@ import dev.millrace.coordinator.core.graph.ProgressMeter;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
-import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
-import dev.millrace.coordinator.core.shuffle.OutputHolder;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.Heartbeat;
@@ -29,7 +27,7 @@ public final class BackupPolicy {
   private final Cluster cluster;
   private final LivenessMonitor liveness;
   private final TaskGraph graph;
-  private final MapOutputTracker catalog;
+
   private final ExtraWorkGate gate;
 
   public BackupPolicy(
@@ -37,13 +35,12 @@ public final class BackupPolicy {
       Cluster cluster,
       LivenessMonitor liveness,
       TaskGraph graph,
-      MapOutputTracker catalog,
       ExtraWorkGate gate) {
     this.clock = clock;
     this.cluster = cluster;
     this.liveness = liveness;
     this.graph = graph;
-    this.catalog = catalog;
+
     this.gate = gate;
   }
 
@@ -79,8 +76,7 @@ public final class BackupPolicy {
   }
 
   private void checkAttempt(Attempt attempt, boolean isSilent) {
-    updateStraggler(
-        attempt, isSilent, isBackupFaster(attempt) || isLastOnBackloggedWorker(attempt));
+    updateStraggler(attempt, isSilent, isBackupFaster(attempt));
     if (attempt.getAssignment().getInitialMemberCount() == 1) {
       return;
     }
@@ -113,21 +109,6 @@ public final class BackupPolicy {
     Attempt backup = attempt.getTask().getRunning().getLast();
     return !backup.equals(attempt)
         && (!wasSilent || backup.getProgress().isAheadOf(attempt.getProgress()));
-  }
-
-  /**
-   * A bad link delays all reducers through their fetches from its host, which inflates the price of
-   * a backup for the reducers on that host. So those are raced once they outlast their peers.
-   */
-  private boolean isLastOnBackloggedWorker(Attempt attempt) {
-    if (!attempt.isFetching() || !attempt.getStage().isInTail()) {
-      return false;
-    }
-    OutputHolder holder = catalog.findHolder(attempt.getJob(), attempt.getWorker());
-    return holder != null
-        && holder.wasBacklogged()
-        && attempt.getProgress().getStepMillis(clock.getActiveMillis())
-            > attempt.getStepDurations().estimateMedianMillis(attempt);
   }
 
   /** Returns false if nothing shows that the attempt is slow. */

@@ -7,7 +7,6 @@ import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
-import dev.millrace.coordinator.core.shuffle.OutputHolder;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
@@ -156,23 +155,22 @@ public final class DiskSpacePolicy {
         jobs.subList(jobs.indexOf(job) + 1, jobs.size()).stream()
             .filter(other -> estimateHeldBytes(other) > 0)
             .toList();
-    long copiedBytes = jobs.stream().mapToLong(catalog::sumCopiedBytes).sum();
+    long replicaBytes = jobs.stream().mapToLong(catalog::sumPeerReplicaBytes).sum();
     long freeBytes = sumFreeBytes(job::canUseWorker);
     if (!jobs.contains(job)
-        || copiedBytes + laterJobs.stream().mapToLong(this::estimateHeldBytes).sum() <= freeBytes) {
+        || replicaBytes + laterJobs.stream().mapToLong(this::estimateHeldBytes).sum()
+            <= freeBytes) {
       return false;
     }
-    jobs.forEach(catalog::stopCopying);
-    if (copiedBytes == 0) {
+    jobs.forEach(catalog::deletePeerReplicas);
+    if (replicaBytes == 0) {
       Job victim = laterJobs.getLast();
       String message = "Job " + job.getLedger().getId() + " needs the workers' disk space";
       job.getAttachment(reservationKey).extraBytes += estimateHeldBytes(victim) + freeBytes;
       setSuspendingJob(victim, job);
       victim.getAttachment(reservationKey).faults.setRunning(false);
       graph.cancelAllAttempts(victim, message);
-      for (OutputHolder holder : catalog.listHolders(victim)) {
-        holder.listOutputs().forEach(output -> catalog.loseOutput(output, message));
-      }
+      catalog.deleteLocalFiles(victim, message);
     }
     return true;
   }

@@ -1,7 +1,5 @@
 package dev.millrace.coordinator.core.recovery;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.millrace.coordinator.core.cluster.Attachable;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Fault;
@@ -13,9 +11,7 @@ import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.ProgressMeter;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
-import dev.millrace.coordinator.core.shuffle.MapOutputReplica;
 import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
-import dev.millrace.coordinator.core.shuffle.OutputHolder;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.protocol.message.FetchFailed;
@@ -24,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Confines a job to its largest {@link ConnectedGroup} of workers once fetches keep failing.
@@ -235,7 +232,7 @@ public final class FetchFailurePolicy {
       }
     } else if (hasNeededOutput(job, source)
         && isStuck(reducer, source, failure.reports, MIN_FAILURE_MILLIS)) {
-      replaceOutputs(requireNonNull(catalog.findHolder(job, source)), isStuck, message);
+      replaceOutputs(reducer, source, isStuck, message);
     }
   }
 
@@ -266,20 +263,20 @@ public final class FetchFailurePolicy {
 
   /** Returns whether {@code source} has an output that is not being replaced already. */
   private boolean hasNeededOutput(Job job, Worker source) {
-    OutputHolder holder = catalog.findHolder(job, source);
-    return holder != null
-        && holder.listOutputs().stream().anyMatch(output -> !output.task().needsResult());
+    return catalog.listMaps(job, source).stream().anyMatch(map -> !map.needsResult());
   }
 
-  /** Unless {@code isRequired}, the reruns take only idle capacity. */
-  private void replaceOutputs(OutputHolder holder, boolean isRequired, String message) {
-    Job job = holder.getJob();
-    Worker source = holder.getWorker();
+  /**
+   * Reruns the maps that have no replica within the reach of {@code reducer}. Unless {@code
+   * isRequired}, they take only idle capacity.
+   */
+  private void replaceOutputs(Attempt reducer, Worker source, boolean isRequired, String message) {
+    Job job = reducer.getJob();
     cluster.reportFault(source, Fault.UNREACHABLE);
-    for (MapOutputReplica output : holder.listOutputs()) {
-      Task map = output.task();
-      boolean hasReturned = map.getAvoidances().hasFault(Fault.DELAY, source);
-      if (map.needsResult() || (!hasReturned && catalog.trySwitchToCopy(output, message))) {
+    Predicate<Worker> isReachable =
+        other -> !isOutside(job, other) && !getFailingSources(reducer).contains(other.getId());
+    for (Task map : catalog.listUnreplicatedMaps(job, source, isReachable)) {
+      if (map.needsResult()) {
         map.avoidWorker(source);
         continue;
       }
@@ -287,7 +284,7 @@ public final class FetchFailurePolicy {
       if (isRequired) {
         map.avoidWorker(source);
         if (isNondeterministic) { // A different version is accepted only for a lost one.
-          catalog.loseOutput(output, message);
+          catalog.loseOutput(map, message);
         } else {
           graph.setOutputState(map, Task.OutputState.REPLACING);
         }

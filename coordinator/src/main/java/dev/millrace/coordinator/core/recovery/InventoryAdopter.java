@@ -9,6 +9,7 @@ import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.view.AttemptState;
+import dev.millrace.protocol.ShuffleFiles;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptGroup;
 import dev.millrace.protocol.message.AttemptId;
@@ -75,7 +76,7 @@ public final class InventoryAdopter {
   private void adoptIfKindMatches(
       Worker worker, TaskKind kind, AttemptEnded ended, Supplier<AttemptResult> wholeResult) {
     Task task =
-        ended.hasResult() && ended.getAttempt().getKind() == kind
+        (ended.hasResult() || ended.hasShuffleFile()) && ended.getAttempt().getKind() == kind
             ? graph.findTask(ended.getAttempt())
             : null;
     if (task != null) {
@@ -85,18 +86,13 @@ public final class InventoryAdopter {
 
   private void adoptFinishedAttempt(
       Worker worker, Task task, AttemptEnded ended, Supplier<AttemptResult> wholeResult) {
-    if (!task.hasWinner() && !ended.getIsCopy()) {
+    if (!task.hasWinner() && ended.hasResult()) {
       Attempt attempt =
           graph.adoptAssignment(task.getJob(), List.of(ended.getAttempt()), worker).getFirst();
       task.getJob().runIsolated(() -> winners.onSuccess(attempt, wholeResult.get()));
       graph.releaseAttempt(attempt);
     } else if (task.getStage().feedsReducers()) {
-      // A superseded version never becomes the winner again.
-      if (task.hasWinner() && WinnerSelector.matchesWinner(task, ended.getResult())) {
-        catalog.restoreOutput(task, worker, ended);
-      } else {
-        graph.sendCancel(worker, ended.getAttempt());
-      }
+      catalog.restoreFile(task, worker, ShuffleFiles.describeFile(ended));
     }
   }
 
@@ -128,7 +124,7 @@ public final class InventoryAdopter {
   }
 
   private boolean isFinished(Task task, AttemptId id) {
-    return catalog.findOutput(id) != null
+    return catalog.hasFile(task.getJob(), id)
         || (task.hasWinner() && task.getWinner().getAttempt().equals(id));
   }
 

@@ -7,19 +7,19 @@ import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.JobWorker;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
-import dev.millrace.coordinator.core.shuffle.MapOutputReplica;
+import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
-import dev.millrace.coordinator.core.shuffle.OutputHolder;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
- * Replaces the map outputs of a slow, silent or unreachable worker by their copies, and asks the
- * {@link ExtraWorkGate} for reruns if reducers would get the rest sooner. Fetches go on meanwhile.
- * A worker that is merely backlogged is relieved by its copies alone.
+ * Asks the {@link ExtraWorkGate} to rerun the unreplicated maps of a slow or silent worker, if
+ * reducers would get them sooner. Fetches go on meanwhile.
  */
 public final class SlowSourcePolicy {
   // Reruns do not wait for idle capacity if fetching would take this many times as long, and at
@@ -35,14 +35,20 @@ public final class SlowSourcePolicy {
 
   private final Cluster cluster;
   private final LivenessMonitor liveness;
+  private final TaskGraph graph;
   private final MapOutputTracker catalog;
   private final ExtraWorkGate gate;
   private final Set<Job> jobsWithSlowSource = new HashSet<>();
 
   public SlowSourcePolicy(
-      Cluster cluster, LivenessMonitor liveness, MapOutputTracker catalog, ExtraWorkGate gate) {
+      Cluster cluster,
+      LivenessMonitor liveness,
+      TaskGraph graph,
+      MapOutputTracker catalog,
+      ExtraWorkGate gate) {
     this.cluster = cluster;
     this.liveness = liveness;
+    this.graph = graph;
     this.catalog = catalog;
     this.gate = gate;
   }
@@ -52,85 +58,69 @@ public final class SlowSourcePolicy {
     return jobsWithSlowSource.contains(job);
   }
 
-  public void checkSources(List<Worker> backloggedSources) {
+  public void checkSources() {
     jobsWithSlowSource.clear();
-    for (Worker worker : backloggedSources) {
-      for (OutputHolder holder : catalog.listHolders(worker)) {
-        holder.getJob().runIsolated(() -> relieveHolder(holder));
-      }
-    }
     for (Worker worker : List.copyOf(cluster.getSuspectWorkers())) {
       if (worker.getServingSpeed() < 1) {
-        for (OutputHolder holder : catalog.listHolders(worker)) {
-          holder.getJob().runIsolated(() -> checkHolder(holder));
+        for (JobWorker joined : graph.listJobWorkers(worker)) {
+          joined.getJob().runIsolated(() -> checkSource(joined.getJob(), worker));
         }
       }
     }
   }
 
-  private void relieveHolder(OutputHolder holder) {
-    if (!holder.getJob().getFetchingReducers().isEmpty()) {
-      holder.markBacklogged();
-      holder
-          .listOutputs()
-          .forEach(output -> catalog.trySwitchToCopy(output, "Many fetches wait for the worker"));
+  private void checkSource(Job job, Worker worker) {
+    Predicate<Worker> isFaster = other -> other.getServingSpeed() > worker.getServingSpeed();
+    List<Task> unreplicated = catalog.listUnreplicatedMaps(job, worker, isFaster);
+    if (unreplicated.isEmpty()) {
+      return;
     }
-  }
-
-  private void checkHolder(OutputHolder holder) {
-    Job job = holder.getJob();
-    Worker worker = holder.getWorker();
-    if (gate.isOpenFor(job.getMaps()) && job.needsMapOutput()) {
-      String cause = "The worker is avoided, because " + worker.describeProblem();
-      holder.listOutputs().forEach(output -> catalog.trySwitchToCopy(output, cause));
-      if (cluster.getHealthyWorkerCount() > 0 && !job.getLedger().hasNondeterministicMaps()) {
-        requestReruns(holder);
-      }
+    jobsWithSlowSource.add(job);
+    if (!gate.isOpenFor(job.getMaps())
+        || !job.needsMapOutput()
+        || cluster.getHealthyWorkerCount() == 0
+        || job.getLedger().hasNondeterministicMaps()) {
+      return;
     }
-    if (holder.getOutputCount() > 0) {
-      jobsWithSlowSource.add(job);
-    }
-  }
-
-  private void requestReruns(OutputHolder holder) {
-    Worker worker = holder.getWorker();
     boolean isDown = liveness.isUnresponsive(worker);
     // A rerun gains nothing if it would have to read its input through a slow link too.
     List<Task> maps =
-        holder.listOutputs().stream()
-            .map(MapOutputReplica::task)
+        unreplicated.stream()
             .filter(map -> map.getOutputState() == Task.OutputState.AVAILABLE)
-            .filter(map -> isDown || !map.getJob().getInput().hasOnlySlowReplicas(map))
+            .filter(map -> isDown || !job.getInput().hasOnlySlowReplicas(map))
             .toList();
-    Gain gain = isDown ? Gain.SMALL : estimateGain(holder, maps.size());
-    if (gain != Gain.NONE) {
-      maps.forEach(
-          map ->
-              gate.requestRerun(
-                  map, worker, gain == Gain.LARGE, () -> worker.getServingSpeed() < 1));
+    Gain gain = isDown ? Gain.SMALL : estimateGain(job, worker, unreplicated.size(), maps.size());
+    for (Task map : gain == Gain.NONE ? List.<Task>of() : maps) {
+      gate.requestRerun(
+          map,
+          worker,
+          gain == Gain.LARGE,
+          () -> worker.getServingSpeed() < 1 && !catalog.isReplicated(map, worker, isFaster));
     }
   }
 
-  private Gain estimateGain(OutputHolder holder, int rerunCount) {
-    Worker worker = holder.getWorker();
+  private Gain estimateGain(Job job, Worker worker, int outputCount, int rerunCount) {
     Resource bottleneck =
         worker.isSlow(Resource.DISK) && worker.isServingFromDisk()
             ? Resource.DISK
             : Resource.OUTBOUND_LINK;
-    Stage reduces = holder.getJob().getReduces();
-    // Extra work must not cause more of it.
+    Stage reduces = job.getReduces();
+    // Speculation must not cause more of it.
     boolean servesOnlyBackups =
         reduces.getWinners().getWinnerCount() > 0
-            && holder.getJob().getFetchingReducers().stream().allMatch(Attempt::isSpeculative);
+            && job.getFetchingReducers().stream().allMatch(Attempt::isSpeculative);
     if (!worker.isSlow(bottleneck) || servesOnlyBackups) {
       return Gain.NONE;
     }
     double finishedFraction =
         (double) reduces.getWinners().getWinnerCount() / reduces.getTaskCount();
-    double waitMillis =
-        (1 - finishedFraction) * (double) holder.getStoredBytes() / worker.getSlowRate(bottleneck);
+    double storedBytes =
+        (double) job.getLedger().getStoredShuffleBytes()
+            * outputCount
+            / job.getMaps().getWinners().getWinnerCount();
+    double waitMillis = (1 - finishedFraction) * storedBytes / worker.getSlowRate(bottleneck);
     double rerunMillis =
-        (double) holder.getJob().getMaps().getDurations().getTypicalMillis()
+        (double) job.getMaps().getDurations().getTypicalMillis()
             * Math.ceilDiv(rerunCount, cluster.getHealthySlotCount());
     double alternativeMillis = rerunMillis + waitMillis * worker.getSpeed(bottleneck);
     if (waitMillis > Math.max(MIN_LARGE_GAIN_MILLIS, LARGE_GAIN_FACTOR * alternativeMillis)) {

@@ -152,7 +152,7 @@ public final class WinnerSelector {
     tasks.forEach(task -> graph.setOutputState(task, Task.OutputState.MISSING));
   }
 
-  static boolean matchesWinner(Task task, AttemptResult result) {
+  private static boolean matchesWinner(Task task, AttemptResult result) {
     return computeDigest(task, task.getWinner().getResult()) == computeDigest(task, result);
   }
 
@@ -269,7 +269,7 @@ public final class WinnerSelector {
     retries.onResultAccepted(attempt);
     Task task = attempt.getTask();
     if (task.getStage().feedsReducers()) {
-      catalog.publishOutput(attempt, result.getMap().getStoredBytes());
+      catalog.publishOutput(attempt, result.getMap());
     } else {
       graph.refreshTask(task);
     }

@@ -103,15 +103,15 @@ public final class Scheduler {
     graph = new TaskGraph(state.getLeader().getEpoch(), outbox, clock, cluster);
     progress = new ProgressTracker(clock, cluster, estimator, graph);
     gate = new ExtraWorkGate(clock, cluster, graph);
-    catalog = new MapOutputTracker(clock, cluster, gate, graph);
+    catalog = new MapOutputTracker(state.getLeader().getEpoch(), outbox, clock, cluster, graph);
     unusableWorkers = new UnusableWorkersPolicy(clock, cluster);
     retries = new RetryPolicy(outbox, clock, cluster, graph, unusableWorkers);
     var sampler = new VerificationSampler(cluster, graph);
     winners = new WinnerSelector(outbox, graph, catalog, retries, sampler);
     inventories = new InventoryAdopter(graph, catalog, winners);
     fetchFailures = new FetchFailurePolicy(clock, cluster, graph, catalog, gate);
-    backups = new BackupPolicy(clock, cluster, liveness, graph, catalog, gate);
-    slowSources = new SlowSourcePolicy(cluster, liveness, catalog, gate);
+    backups = new BackupPolicy(clock, cluster, liveness, graph, gate);
+    slowSources = new SlowSourcePolicy(cluster, liveness, graph, catalog, gate);
     diskSpace = new DiskSpacePolicy(outbox, clock, cluster, graph, catalog);
     grace = new FailoverGrace(config, clock, graph, gate);
     queue = new JobQueue(clock, cluster);
@@ -161,6 +161,11 @@ public final class Scheduler {
     isPassDue = true;
   }
 
+  /** Must precede the deletion of those replicas. */
+  public void abandonStorageReplicas(Job job) {
+    catalog.abandonStorageReplicas(job);
+  }
+
   public void onPriorityChanged(JobKey key) {
     findJob(key).ifPresent(queue::onJobChanged);
     isPassDue = true;
@@ -196,7 +201,7 @@ public final class Scheduler {
       case ATTEMPT_ENDED -> onAttemptEnded(worker, message.getAttemptEnded());
       case FETCH_FAILED -> fetchFailures.onFetchFailed(worker, message.getFetchFailed());
       case OUTPUT_LOST -> catalog.onOutputLost(worker, message.getOutputLost());
-      case COPY_ENDED -> catalog.onCopyEnded(worker, message.getCopyEnded());
+      case SHUFFLE_FILE_WRITTEN -> catalog.onFileWritten(worker, message.getShuffleFileWritten());
       case LOCATION_REQUEST -> catalog.onLocationRequest(worker, message.getLocationRequest());
       // A repeated registration is stale, and the server handles the others.
       case REGISTER,
@@ -348,7 +353,8 @@ public final class Scheduler {
     grace.releaseJobs(cluster.getSlotCount());
     gate.reviewWork();
     backups.checkSilentWorkers();
-    slowSources.checkSources(estimator.getBackloggedSources());
+    catalog.replicateFiles();
+    slowSources.checkSources();
     diskSpace.updateReservations();
     queue.refreshTimedRanks();
     ends.sampleSharesIfDue();

@@ -4,9 +4,10 @@ import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.LivenessMonitor;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.event.Command;
+import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.JobWorker;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
-import dev.millrace.coordinator.core.shuffle.OutputHolder;
 import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.WorkerView;
@@ -107,10 +108,9 @@ final class WorkerMembership {
     outbox.logWarning(message);
     cluster.removeWorker(worker);
     liveness.removeWorker(worker);
-    List<OutputHolder> holders = catalog.listHolders(worker);
+    List<Job> jobs = graph.listJobWorkers(worker).stream().map(JobWorker::getJob).toList();
     graph.removeWorker(worker, message);
-    holders.forEach(
-        holder -> holder.getJob().runIsolated(() -> catalog.removeHolder(holder, message)));
+    catalog.removeWorker(worker, jobs, message);
     lostCount++;
     lostWorkers.put(worker.getId(), worker.toView(0, cause));
     if (lostWorkers.size() > MAX_LOST_WORKER_VIEWS) {
@@ -171,8 +171,7 @@ final class WorkerMembership {
   }
 
   private WorkerView describeWorker(Worker worker) {
-    int outputCount =
-        catalog.listHolders(worker).stream().mapToInt(OutputHolder::getOutputCount).sum();
+    int outputCount = catalog.countOutputs(worker);
     return worker.toView(outputCount, worker.describeProblem());
   }
 }

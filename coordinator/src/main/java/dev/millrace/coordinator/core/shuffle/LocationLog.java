@@ -1,10 +1,12 @@
 package dev.millrace.coordinator.core.shuffle;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.millrace.coordinator.core.cluster.Worker;
-import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.LocationDelta;
+import dev.millrace.protocol.message.LocationEntry;
 import dev.millrace.protocol.message.LocationHint;
 import dev.millrace.protocol.message.LocationRequest;
 import dev.millrace.protocol.message.ShuffleSource;
@@ -15,25 +17,19 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A job's append-only list of map output locations, and its delivery to reducers' workers.
+ * A job's append-only list of shuffle file locations, and its delivery to reducers' workers.
  *
  * <p>Short deltas go to every subscriber directly. Long ones go only to the roots of a tree of
- * subscribers, and every other subscriber gets a hint to copy them from its parent.
+ * subscribers, and every other subscriber gets a hint to fetch them from its parent.
  */
 final class LocationLog {
   private static final int MAX_DELTA_ENTRIES = 8_192;
   private static final int MAX_MESSAGES_PER_MILLI = 5;
   private static final int FAN_OUT = 16;
 
-  // A delta is short if it has few entries, or if its copies for all reducers have few in total.
+  // A delta is short if it has few entries, or if all reducers together get few.
   private static final int SHORT_DELTA_ENTRIES = 64;
   private static final int SHORT_DELTA_TOTAL_ENTRIES = 250_000;
-
-  private record Entry(int mapIndex, int epoch, int attemptNumber, int sourceIndex) {
-    Entry(AttemptId attempt, int sourceIndex) {
-      this(attempt.getTaskIndex(), attempt.getEpoch(), attempt.getNumber(), sourceIndex);
-    }
-  }
 
   /** A worker's position in the tree, and how much of the list it has been sent. */
   private static final class Subscriber {
@@ -62,7 +58,7 @@ final class LocationLog {
   private final JobKey job;
   private final int maxDirectEntries;
   private final List<ShuffleSource> sources = new ArrayList<>();
-  private final List<Entry> entries = new ArrayList<>();
+  private final List<LocationEntry> entries = new ArrayList<>();
   private final Map<Position, LocationDelta> cachedDeltas = new HashMap<>();
 
   /**
@@ -100,18 +96,25 @@ final class LocationLog {
     }
   }
 
-  void appendLocation(MapOutputReplica output) {
-    int sourceIndex = sourceIndexes.computeIfAbsent(output.getWorker(), _ -> sources.size());
-    if (sourceIndex == sources.size()) {
-      sources.add(output.getWorker().getSource());
-    }
-    entries.add(new Entry(output.id(), sourceIndex));
-    markChanged();
+  /** Any source serves replicas in storage, so each of the job's workers is one. */
+  void addSource(Worker worker) {
+    sourceIndexes.put(worker, sources.size());
+    sources.add(worker.getSource());
+    cachedDeltas.clear();
+    hasChanged = true;
   }
 
-  void appendLoss(MapOutputReplica output) {
-    entries.add(new Entry(output.id(), -1));
-    markChanged();
+  void removeSource(Worker worker) {
+    appendEntry(
+        LocationEntry.newBuilder().addSourceIndexes(requireNonNull(sourceIndexes.remove(worker))));
+  }
+
+  void appendFile(TrackedFile file) {
+    LocationEntry.Builder entry =
+        LocationEntry.newBuilder().setFile(file.info.toBuilder().clearFingerprint());
+    file.workers.forEach(
+        worker -> entry.addSourceIndexes(requireNonNull(sourceIndexes.get(worker))));
+    appendEntry(entry);
   }
 
   /** Tells reducers to stop deferring small fetches. */
@@ -144,6 +147,11 @@ final class LocationLog {
 
   private Subscriber getSubscriber(Worker worker) {
     return subscribersByWorker.computeIfAbsent(worker, Subscriber::new);
+  }
+
+  private void appendEntry(LocationEntry.Builder entry) {
+    entries.add(entry.build());
+    markChanged();
   }
 
   private void markChanged() {
@@ -192,6 +200,7 @@ final class LocationLog {
 
   private void sendDeltas(Subscriber subscriber) {
     while (subscriber.sentEntryCount < entries.size()
+        || subscriber.sentSourceCount < sources.size()
         || subscriber.sentFetchEagerly != fetchEagerly) {
       Position position = new Position(subscriber.sentSourceCount, subscriber.sentEntryCount);
       LocationDelta delta = prefixDeltas.get(position);
@@ -200,28 +209,20 @@ final class LocationLog {
       }
       subscriber.worker.sendMessage(CoordinatorMessage.newBuilder().setLocationDelta(delta));
       subscriber.sentSourceCount += delta.getSourcesCount();
-      subscriber.sentEntryCount += delta.getMapIndexesCount();
+      subscriber.sentEntryCount += delta.getEntriesCount();
       subscriber.sentFetchEagerly = delta.getFetchEagerly();
     }
   }
 
   private LocationDelta buildDelta(Position from) {
-    LocationDelta.Builder delta =
-        LocationDelta.newBuilder()
-            .setJob(job)
-            .setFirstSourceIndex(from.sourceCount())
-            .addAllSources(sources.subList(from.sourceCount(), sources.size()))
-            .setFirstEntryIndex(from.entryCount())
-            .setFetchEagerly(fetchEagerly);
-    for (Entry entry :
-        entries.subList(
-            from.entryCount(), Math.min(entries.size(), from.entryCount() + MAX_DELTA_ENTRIES))) {
-      delta
-          .addMapIndexes(entry.mapIndex())
-          .addSourceIndexes(entry.sourceIndex())
-          .addAttemptEpochs(entry.epoch())
-          .addAttemptNumbers(entry.attemptNumber());
-    }
-    return delta.build();
+    int endIndex = Math.min(entries.size(), from.entryCount() + MAX_DELTA_ENTRIES);
+    return LocationDelta.newBuilder()
+        .setJob(job)
+        .setFirstSourceIndex(from.sourceCount())
+        .addAllSources(sources.subList(from.sourceCount(), sources.size()))
+        .setFirstEntryIndex(from.entryCount())
+        .addAllEntries(entries.subList(from.entryCount(), endIndex))
+        .setFetchEagerly(fetchEagerly)
+        .build();
   }
 }

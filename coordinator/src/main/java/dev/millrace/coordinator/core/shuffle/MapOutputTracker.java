@@ -6,190 +6,240 @@ import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Fault;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
-import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.GraphListener;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.JobWorker;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.state.LogicalClock;
-import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.protocol.ShuffleFiles;
 import dev.millrace.protocol.message.AttemptId;
-import dev.millrace.protocol.message.CopyEnded;
 import dev.millrace.protocol.message.LocationRequest;
+import dev.millrace.protocol.message.MapResult;
 import dev.millrace.protocol.message.OutputLost;
-import java.util.Arrays;
-import java.util.HashMap;
+import dev.millrace.protocol.message.ShuffleFileInfo;
+import dev.millrace.protocol.message.ShuffleFileWritten;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
-/** Tracks which worker serves each map's output, and tells the reducers. */
+/** Tracks the shuffle files of all jobs, has them replicated, and tells the reducers. */
 public final class MapOutputTracker implements GraphListener {
   /** Reducers stop deferring small fetches once at most one map in this many is awaited. */
   private static final int EAGER_FETCH_DIVISOR = 20;
 
-  private final class JobOutputs {
-    private final LocationLog locations;
-    private final OutputCopier copier;
-    private final Map<Worker, OutputHolder> holders = new HashMap<>();
-    private final Map<Task, Long> lossMillisByMap = new HashMap<>();
+  private record JobShuffle(
+      LocationLog locations, ShuffleCatalog catalog, ShuffleReplicator replicator) {}
 
-    /** The output that reducers fetch, by map index. */
-    private final @Nullable MapOutputReplica[] published;
-
-    private JobOutputs(Job job) {
-      locations = new LocationLog(job.getLedger().getKey(), job.getReduces().getTaskCount());
-      copier = new OutputCopier(job, cluster, gate, graph);
-      published = new MapOutputReplica[job.getMaps().getTaskCount()];
-    }
-  }
-
+  private final int epoch;
+  private final Outbox outbox;
   private final LogicalClock clock;
   private final Cluster cluster;
-  private final ExtraWorkGate gate;
   private final TaskGraph graph;
-  private final Map<Job, JobOutputs> outputsByJob = new LinkedHashMap<>();
+  private final ReplicationPolicy policy;
+  private final Map<Job, JobShuffle> shufflesByJob = new LinkedHashMap<>();
+  private final Set<Worker> decommissioningWorkers = new HashSet<>();
 
   /** The jobs whose last awaited output has arrived since the previous broadcast. */
-  private final Set<JobOutputs> completedJobs = new LinkedHashSet<>();
+  private final Set<JobShuffle> completedJobs = new LinkedHashSet<>();
 
   public MapOutputTracker(
-      LogicalClock clock, Cluster cluster, ExtraWorkGate gate, TaskGraph graph) {
+      int epoch, Outbox outbox, LogicalClock clock, Cluster cluster, TaskGraph graph) {
+    this.epoch = epoch;
+    this.outbox = outbox;
     this.clock = clock;
     this.cluster = cluster;
-    this.gate = gate;
     this.graph = graph;
+    policy = new ReplicationPolicy(clock, cluster);
   }
 
+  /** Adds a job with the replicas in storage that its log lists. */
   public void addJob(Job job) {
-    outputsByJob.put(job, new JobOutputs(job));
-  }
-
-  public void removeJob(Job job) {
-    completedJobs.remove(outputsByJob.remove(job));
-  }
-
-  @Override
-  public void onWorkerJoined(JobWorker jobWorker) {
-    OutputHolder holder = new OutputHolder(jobWorker.getJob(), jobWorker.getWorker());
-    getOutputs(holder.getJob()).holders.put(holder.getWorker(), holder);
-    getOutputs(holder.getJob()).copier.addHolder(holder);
-  }
-
-  @Override
-  public void onFetchingChanged(Attempt reducer, boolean isFetching) {
-    getOutputs(reducer.getJob()).locations.onFetchingChanged(reducer.getWorker(), isFetching);
-  }
-
-  public @Nullable OutputHolder findHolder(Job job, Worker worker) {
-    return getOutputs(job).holders.get(worker);
-  }
-
-  /** Lists what the worker serves for each of its jobs. */
-  public List<OutputHolder> listHolders(Worker worker) {
-    return graph.listJobWorkers(worker).stream()
-        .map(jobWorker -> requireNonNull(findHolder(jobWorker.getJob(), worker)))
-        .toList();
-  }
-
-  /** Lists what each of the job's workers serves. */
-  public List<OutputHolder> listHolders(Job job) {
-    return job.getJobWorkers().stream()
-        .map(jobWorker -> requireNonNull(findHolder(job, jobWorker.getWorker())))
-        .toList();
-  }
-
-  public long sumCopiedBytes(Job job) {
-    return getOutputs(job).copier.sumCopiedBytes();
-  }
-
-  /** Deletes the copies of the job's outputs, and makes no more. */
-  public void stopCopying(Job job) {
-    getOutputs(job).copier.stopCopying();
-  }
-
-  private @Nullable MapOutputReplica findOutput(Task task) {
-    return task.getStage().isMap() ? getOutputs(task.getJob()).published[task.getIndex()] : null;
-  }
-
-  /** Returns the output of an attempt, if that is the one that reducers fetch. */
-  public @Nullable MapOutputReplica findOutput(AttemptId id) {
-    Task task = graph.findTask(id);
-    MapOutputReplica output = task == null ? null : findOutput(task);
-    return output != null && output.id().equals(id) ? output : null;
-  }
-
-  /** Returns when a map's output was last withdrawn without a replacement, or 0. */
-  public long getLossMillis(Task map) {
-    return getOutputs(map.getJob()).lossMillisByMap.getOrDefault(map, 0L);
-  }
-
-  /** Returns the number of workers that run a fetching reducer of the job. */
-  public int countFetchingWorkers(Job job) {
-    return getOutputs(job).locations.getSubscriberCount();
-  }
-
-  /** Directs reducers to a successful attempt that has the winner's digest, and has it copied. */
-  public void publishOutput(Attempt attempt, long byteCount) {
-    MapOutputReplica output =
-        createOutput(attempt.getId(), attempt.getTask(), attempt.getWorker(), byteCount);
-    attachOutput(
-        output,
-        "The map ran again on worker "
-            + attempt.getWorker().getId()
-            + ", because this worker is slow or unreachable");
-    getCopier(output.task()).requestCopy(output);
-  }
-
-  /** Adopts an output from a registration: as the one to fetch, or else as its copy. */
-  public void restoreOutput(Task task, Worker worker, AttemptEnded ended) {
-    MapOutputReplica output =
-        createOutput(ended.getAttempt(), task, worker, ended.getResult().getMap().getStoredBytes());
-    MapOutputReplica current = findOutput(task);
-    if (current == null || task.needsResult()) {
-      String message = "Worker " + worker.getId() + " returned with the output";
-      attachOutput(output, message); // Its copy is probably about to be registered too.
-      findProducer(output).ifPresent(Attempt::markOutputRestored);
-      graph.cancelAttempts(task.getRunning(), message);
-    } else if (!current.id().equals(output.id())
-        || !getCopier(task).tryAdoptCopy(current, output.holder())) {
-      graph.sendCancel(worker, output.id());
-    } else if (!ended.getIsCopy() && task.getJob().getHold() != Job.Hold.NONE) {
-      trySwitchToCopy(current, "Only the original has been merged with other outputs");
-    }
-  }
-
-  /** Replaces the copies that were lost together with the previous leader. */
-  @Override
-  public void onJobReleased(Job job) {
-    JobOutputs outputs = getOutputs(job);
-    Arrays.stream(outputs.published).filter(Objects::nonNull).forEach(outputs.copier::requestCopy);
-  }
-
-  public void onCopyEnded(Worker worker, CopyEnded ended) {
-    MapOutputReplica output = findOutput(ended.getAttempt());
-    if (output != null) {
-      getCopier(output.task()).endTransfer(output, worker, ended.getSucceeded());
-      if (output.task().getOutputState() == Task.OutputState.REPLACING) {
-        trySwitchToCopy(output, "The worker is slow or unreachable");
+    var locations = new LocationLog(job.getLedger().getKey(), job.getReduces().getTaskCount());
+    var catalog = new ShuffleCatalog(job, graph, clock, locations);
+    var replicator =
+        new ShuffleReplicator(job, epoch, outbox, clock, cluster, graph, policy, catalog);
+    shufflesByJob.put(job, new JobShuffle(locations, catalog, replicator));
+    for (ShuffleFileInfo stored : job.getLedger().getStoredFiles().reversed()) {
+      TrackedFile file = catalog.tryAddFile(stored);
+      if (file != null) {
+        catalog.listFile(file);
+        catalog.markAvailable(file, "Storage has the output");
       }
     }
   }
 
-  /** Applies a holder's report of a missing or corrupt output, unless it is stale. */
+  public void removeJob(Job job) {
+    completedJobs.remove(shufflesByJob.remove(job));
+  }
+
+  @Override
+  public void onWorkerJoined(JobWorker jobWorker) {
+    JobShuffle shuffle = getShuffle(jobWorker.getJob());
+    shuffle.locations().addSource(jobWorker.getWorker());
+    shuffle.replicator().addWorker(jobWorker.getWorker());
+  }
+
+  @Override
+  public void onFetchingChanged(Attempt reducer, boolean isFetching) {
+    getShuffle(reducer.getJob()).locations().onFetchingChanged(reducer.getWorker(), isFetching);
+    checkAwaitedMaps(reducer.getJob());
+  }
+
+  /** Lists the maps of which {@code worker} has a file. */
+  public List<Task> listMaps(Job job, Worker worker) {
+    return getCatalog(job).listFiles(worker).stream()
+        .flatMap(file -> file.maps.stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Lists those of them for which {@link #isReplicated} is false. */
+  public List<Task> listUnreplicatedMaps(Job job, Worker worker, Predicate<Worker> isAlternative) {
+    return listMaps(job, worker).stream()
+        .filter(map -> !isReplicated(map, worker, isAlternative))
+        .toList();
+  }
+
+  /** Returns whether storage has the map's output, or an alternative to {@code worker} has it. */
+  public boolean isReplicated(Task map, Worker worker, Predicate<Worker> isAlternative) {
+    return getCatalog(map.getJob()).getFiles(map).stream()
+        .anyMatch(
+            file ->
+                file.isInStorage()
+                    || file.workers.stream()
+                        .anyMatch(other -> !other.equals(worker) && isAlternative.test(other)));
+  }
+
+  /**
+   * Returns the number of map outputs that {@code worker} serves or, if it is decommissioning, has
+   * yet to hand over. At 0 its departure makes no finished map run again.
+   */
+  public int countOutputs(Worker worker) {
+    return graph.listJobWorkers(worker).stream()
+        .map(JobWorker::getJob)
+        .map(
+            job ->
+                worker.isDecommissioning()
+                    ? listUnreplicatedMaps(job, worker, other -> !other.isDecommissioning())
+                    : listMaps(job, worker))
+        .mapToInt(List::size)
+        .sum();
+  }
+
+  public long sumPeerReplicaBytes(Job job) {
+    return getCatalog(job).listFiles().stream()
+        .mapToLong(file -> Math.max(0, file.workers.size() - 1) * file.info.getLength())
+        .sum();
+  }
+
+  /** Deletes the job's replicas on workers, and makes no more of them. */
+  public void deletePeerReplicas(Job job) {
+    getShuffle(job).replicator().stopUsingPeers();
+    for (TrackedFile file : getCatalog(job).listFiles()) {
+      file.workers.stream().skip(1).forEach(peer -> deleteReplica(file, peer, ""));
+    }
+  }
+
+  /** Forgets the job's replicas in storage, and makes no more of them. */
+  public void abandonStorageReplicas(Job job) {
+    getShuffle(job).replicator().stopUsingStorage();
+    getCatalog(job).listFiles().stream()
+        .filter(TrackedFile::isInStorage)
+        .forEach(
+            file -> loseStorageReplica(job, file, "The job's output needs the room in storage"));
+  }
+
+  /** Deletes the job's files on workers. The maps that storage lacks run again. */
+  public void deleteLocalFiles(Job job, String cause) {
+    for (TrackedFile file : getCatalog(job).listFiles()) {
+      file.workers.forEach(worker -> deleteReplica(file, worker, cause));
+    }
+  }
+
+  /** Withdraws every file that holds {@code map}, which runs again if a reducer needs it. */
+  public void loseOutput(Task map, String cause) {
+    ShuffleCatalog catalog = getCatalog(map.getJob());
+    for (TrackedFile file : catalog.getFiles(map)) {
+      file.workers.forEach(worker -> graph.sendCancel(worker, file.id));
+      catalog.removeFile(file, cause);
+    }
+  }
+
+  public boolean hasFile(Job job, AttemptId id) {
+    return getCatalog(job).findFile(id) != null;
+  }
+
+  /** Returns when a map last lost all of its files, or 0. */
+  public long getLossMillis(Task map) {
+    return getCatalog(map.getJob()).getLossMillis(map);
+  }
+
+  /** Returns the number of workers that run a fetching reducer of the job. */
+  public int countFetchingWorkers(Job job) {
+    return getShuffle(job).locations().getSubscriberCount();
+  }
+
+  /** Adds the output of a successful attempt that has the winner's digest. */
+  public void publishOutput(Attempt attempt, MapResult result) {
+    Task map = attempt.getTask();
+    JobShuffle shuffle = getShuffle(map.getJob());
+    ShuffleCatalog catalog = shuffle.catalog();
+    graph.joinJob(map.getJob(), attempt.getWorker());
+    TrackedFile output =
+        requireNonNull(catalog.tryAddFile(ShuffleFiles.describeOutput(attempt.getId(), result)));
+    catalog.addLocation(output, attempt.getWorker());
+    if (catalog.getFiles(map).size() > 1) {
+      withdrawReplacedFiles(attempt, output);
+    }
+    shuffle.replicator().addOutput(output, attempt.getWorker());
+    graph.setOutputState(map, Task.OutputState.AVAILABLE);
+    checkAwaitedMaps(map.getJob());
+  }
+
+  /** Adopts a file from a registration, or has it deleted if it is of no use. */
+  public void restoreFile(Task task, Worker worker, ShuffleFileInfo info) {
+    Job job = task.getJob();
+    graph.joinJob(job, worker);
+    JobShuffle shuffle = getShuffle(job);
+    TrackedFile file = shuffle.catalog().tryAddFile(info);
+    if (file == null) {
+      graph.sendCancel(worker, ShuffleFiles.getId(job.getLedger().getKey(), info));
+      return;
+    }
+    shuffle.catalog().addLocation(file, worker);
+    shuffle.catalog().listFile(file);
+    shuffle.replicator().queueFile(file);
+    shuffle.catalog().markAvailable(file, "Worker " + worker.getId() + " returned with the output");
+    checkAwaitedMaps(job);
+  }
+
+  public void onFileWritten(Worker worker, ShuffleFileWritten written) {
+    Job job = graph.findJob(written.getJob());
+    if (job != null) {
+      job.runIsolated(() -> getShuffle(job).replicator().onFileWritten(worker, written.getFile()));
+    }
+  }
+
+  /** Applies a report of a missing or corrupt replica, unless it is stale. */
   public void onOutputLost(Worker worker, OutputLost lost) {
-    MapOutputReplica output = findOutput(lost.getAttempt());
-    if (output != null && output.getWorker().equals(worker)) {
-      loseOutput(output, "Worker " + worker.getId() + " lost the output: " + lost.getMessage());
+    Job job = graph.findJob(lost.getAttempt().getJob());
+    TrackedFile file = job == null ? null : getCatalog(job).findFile(lost.getAttempt());
+    if (job == null || file == null) {
+      return;
+    }
+    if (lost.getStorageId() != 0 && lost.getStorageId() == file.info.getStorageId()) {
+      loseStorageReplica(job, file, "Storage lost the output: " + lost.getMessage());
+    } else if (lost.getStorageId() == 0 && file.workers.contains(worker)) {
+      deleteReplica(
+          file, worker, "Worker " + worker.getId() + " lost the output: " + lost.getMessage());
+      queueFilesOfMaps(job, file);
       cluster.reportFault(worker, Fault.LOCAL_FAILURE);
-    } else if (output != null && getCopier(output.task()).isMirror(worker, output)) {
-      getCopier(output.task()).discardCopy(output);
     }
   }
 
@@ -197,123 +247,108 @@ public final class MapOutputTracker implements GraphListener {
     Job job = graph.findJob(request.getJob());
     if (job != null) {
       graph.joinJob(job, worker);
-      getOutputs(job).locations.answerRequest(worker, request);
+      getShuffle(job).locations().answerRequest(worker, request);
     }
   }
 
-  /** Marks the outputs and copies of a disconnected worker as lost. */
-  public void removeHolder(OutputHolder holder, String message) {
-    holder.listOutputs().forEach(output -> loseOutput(output, message));
-    getOutputs(holder.getJob()).copier.removeHolder(holder);
-    getOutputs(holder.getJob()).holders.remove(holder.getWorker());
+  /** Withdraws the replicas of a disconnected worker that had joined {@code jobs}. */
+  public void removeWorker(Worker worker, List<Job> jobs, String cause) {
+    policy.countLoss();
+    decommissioningWorkers.remove(worker);
+    for (Job job : jobs) {
+      job.runIsolated(
+          () -> {
+            List<TrackedFile> files = getCatalog(job).listFiles(worker);
+            getCatalog(job).removeWorker(worker, cause);
+            getShuffle(job).replicator().removeWorker(worker, files);
+          });
+    }
   }
 
-  /**
-   * Directs reducers to the copy of a published output, and returns whether it has a usable one.
-   */
-  public boolean trySwitchToCopy(MapOutputReplica output, String cause) {
-    MapOutputReplica copy = findCopy(output);
-    if (copy == null || !servesBetter(copy.holder(), output.holder())) {
-      return false;
+  /** Starts the merges, replicas and handovers that are due. */
+  public void replicateFiles() {
+    policy.updateLossRate();
+    decommissioningWorkers.removeIf(worker -> !worker.isDecommissioning());
+    for (Worker worker : cluster.getWorkers()) {
+      if (worker.isDecommissioning() && decommissioningWorkers.add(worker)) {
+        graph
+            .listJobWorkers(worker)
+            .forEach(joined -> getShuffle(joined.getJob()).replicator().startHandover(worker));
+      }
     }
-    switchToCopy(output, copy, cause);
-    // The two change roles, so a pause or a false positive costs no transfer.
-
-    return getCopier(output.task()).tryAdoptCopy(copy, output.holder());
-  }
-
-  /** Withdraws a published output. Without a copy, its map runs again if a reducer needs it. */
-  public void loseOutput(MapOutputReplica output, String message) {
-    graph.sendCancel(output.getWorker(), output.id());
-    // Even a suspect mirror is worth trying: it may recover, and is otherwise replaced in turn.
-    MapOutputReplica copy = findCopy(output);
-    if (copy != null) {
-      switchToCopy(output, copy, message);
-      getCopier(output.task()).requestCopy(copy);
-      return;
+    for (Job job : graph.listJobs()) {
+      job.runIsolated(() -> getShuffle(job).replicator().startDueWrites());
     }
-    detachOutput(output, message);
-    JobOutputs outputs = getOutputs(output.task().getJob());
-    outputs.locations.appendLoss(output);
-    outputs.lossMillisByMap.put(output.task(), clock.getActiveMillis());
-    graph.setOutputState(output.task(), Task.OutputState.MISSING);
   }
 
   /** Sends each job's new locations, at a bounded rate of messages. */
   public void broadcastLocations() {
-    for (JobOutputs outputs : outputsByJob.values()) {
-      outputs.locations.broadcastChanges(clock.getActiveMillis(), false);
+    for (JobShuffle shuffle : shufflesByJob.values()) {
+      shuffle.locations().broadcastChanges(clock.getActiveMillis(), false);
     }
   }
 
   /** Sends each job's last locations without delay, but only once for a batch of events. */
   public void broadcastLastLocations() {
     completedJobs.forEach(
-        outputs -> outputs.locations.broadcastChanges(clock.getActiveMillis(), true));
+        shuffle -> shuffle.locations().broadcastChanges(clock.getActiveMillis(), true));
     completedJobs.clear();
   }
 
-  private static boolean servesBetter(OutputHolder mirror, OutputHolder source) {
-    double mirrorSpeed = mirror.getWorker().getServingSpeed();
-    double sourceSpeed = source.getWorker().getServingSpeed();
-    return sourceSpeed == 0 ? mirrorSpeed > 0 : mirrorSpeed == 1 && !mirror.wasBacklogged();
-  }
-
-  private @Nullable MapOutputReplica findCopy(MapOutputReplica output) {
-    return getCopier(output.task()).findCopy(output);
-  }
-
-  private void switchToCopy(MapOutputReplica output, MapOutputReplica copy, String cause) {
-    String message = cause + "; reducers fetch the copy on worker " + copy.getWorker().getId();
-    getCopier(output.task()).detachCopy(output);
-    attachOutput(copy, message);
-    graph.cancelAttempts(copy.task().getRunning(), message);
-  }
-
-  private MapOutputReplica createOutput(AttemptId id, Task task, Worker worker, long byteCount) {
-    graph.joinJob(task.getJob(), worker);
-    return new MapOutputReplica(
-        id, task, requireNonNull(findHolder(task.getJob(), worker)), byteCount);
-  }
-
-  /** Replaces the map's current output, if it has one, for {@code cause}. */
-  private void attachOutput(MapOutputReplica output, String cause) {
-    Job job = output.task().getJob();
-    JobOutputs outputs = getOutputs(job);
-    MapOutputReplica previous = findOutput(output.task());
-    if (previous != null) {
-      detachOutput(previous, cause);
+  /** A merged file stays until each of its maps has a later one. */
+  private void withdrawReplacedFiles(Attempt rerun, TrackedFile output) {
+    Task map = rerun.getTask();
+    ShuffleCatalog catalog = getCatalog(map.getJob());
+    String cause =
+        "The map ran again on worker "
+            + rerun.getWorker().getId()
+            + ", because this worker is slow or unreachable";
+    map.getAttempts().stream()
+        .filter(attempt -> !attempt.equals(rerun))
+        .forEach(attempt -> attempt.markOutputLost(cause));
+    for (TrackedFile file : catalog.getFiles(map)) {
+      if (file.maps.stream().noneMatch(member -> catalog.getFiles(member).getLast().equals(file))) {
+        catalog.removeFile(file, cause);
+      } else {
+        file.maps.forEach(member -> catalog.getFiles(member).forEach(catalog::listFile));
+      }
     }
-    outputs.published[output.task().getIndex()] = output;
-    output.holder().addOutput(output);
-    outputs.locations.appendLocation(output);
-    graph.setOutputState(output.task(), Task.OutputState.AVAILABLE);
+    catalog.listFile(output);
+  }
+
+  private void checkAwaitedMaps(Job job) {
+    JobShuffle shuffle = getShuffle(job);
     if (job.countAwaitedMaps() <= Math.max(1, job.getMaps().getTaskCount() / EAGER_FETCH_DIVISOR)) {
-      outputs.locations.enableEagerFetch();
+      shuffle.replicator().stopMerging();
+      shuffle.locations().enableEagerFetch();
     }
     if (job.countAwaitedMaps() == 0) {
-      completedJobs.add(outputs);
+      completedJobs.add(shuffle);
     }
   }
 
-  private void detachOutput(MapOutputReplica output, String cause) {
-    getCopier(output.task()).discardCopy(output);
-    getOutputs(output.task().getJob()).published[output.task().getIndex()] = null;
-    output.holder().removeOutput(output);
-    findProducer(output).ifPresent(attempt -> attempt.markOutputLost(cause));
+  private void deleteReplica(TrackedFile file, Worker worker, String cause) {
+    graph.sendCancel(worker, file.id);
+    getCatalog(file.maps.getFirst().getJob()).removeLocation(file, worker, cause);
   }
 
-  /** Returns the attempt that wrote {@code output}, unless that is a copy. */
-  private static Optional<Attempt> findProducer(MapOutputReplica output) {
-    return Optional.ofNullable(output.task().findAttempt(output.id()))
-        .filter(attempt -> attempt.getWorker().getId().equals(output.getWorker().getId()));
+  private void loseStorageReplica(Job job, TrackedFile file, String cause) {
+    file.failedReplicaCount++;
+    getCatalog(job).setStorageId(file, 0, cause);
+    queueFilesOfMaps(job, file);
   }
 
-  private JobOutputs getOutputs(Job job) {
-    return requireNonNull(outputsByJob.get(job));
+  private void queueFilesOfMaps(Job job, TrackedFile file) {
+    JobShuffle shuffle = getShuffle(job);
+    file.maps.forEach(
+        map -> shuffle.catalog().getFiles(map).forEach(shuffle.replicator()::queueFile));
   }
 
-  private OutputCopier getCopier(Task task) {
-    return getOutputs(task.getJob()).copier;
+  private JobShuffle getShuffle(Job job) {
+    return requireNonNull(shufflesByJob.get(job));
+  }
+
+  private ShuffleCatalog getCatalog(Job job) {
+    return getShuffle(job).catalog();
   }
 }

@@ -47,6 +47,9 @@ public final class DurableState {
       case WINNER_CHOSEN ->
           getJob(record.getWinnerChosen().getAttempt().getJob())
               .putWinner(record.getWinnerChosen());
+      case SHUFFLE_FILE_STORED ->
+          getJob(record.getShuffleFileStored().getJob())
+              .addStoredFile(record.getShuffleFileStored().getFile());
       case WINNERS_REVOKED ->
           getJob(record.getWinnersRevoked().getJob()).revokeWinners(record.getWinnersRevoked());
       case ATTEMPT_SPENT ->

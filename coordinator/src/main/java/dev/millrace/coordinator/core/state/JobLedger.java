@@ -13,6 +13,7 @@ import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.PartitionSummary;
 import dev.millrace.protocol.log.PlannedSplit;
 import dev.millrace.protocol.log.PriorityChanged;
+import dev.millrace.protocol.log.ShuffleFileStored;
 import dev.millrace.protocol.log.TimesRecorded;
 import dev.millrace.protocol.log.WinnerChosen;
 import dev.millrace.protocol.log.WinnersRevoked;
@@ -20,11 +21,14 @@ import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.InputRange;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.protocol.message.ShuffleFileInfo;
 import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.table.pipeline.KeyCheckPartition;
 import dev.millrace.table.pipeline.SpellingMasks;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +67,7 @@ public final class JobLedger {
 
   private final RowShapeCheck rowShapeCheck = new RowShapeCheck();
   private final NavigableSet<Integer> nondeterministicMaps = new TreeSet<>();
+  private final List<ShuffleFileInfo> storedFiles = new ArrayList<>();
   private final long plannedInputBytes;
   private final List<InputFileSummary> inputFiles;
   private int largestReduceIndex;
@@ -425,6 +430,15 @@ public final class JobLedger {
     }
   }
 
+  /** Returns the shuffle files that were written to storage, the oldest first. */
+  public List<ShuffleFileInfo> getStoredFiles() {
+    return Collections.unmodifiableList(storedFiles);
+  }
+
+  void addStoredFile(ShuffleFileInfo file) {
+    storedFiles.add(file);
+  }
+
   void decideCommit(CommitDecided decision) {
     this.decision = decision;
   }
@@ -447,6 +461,11 @@ public final class JobLedger {
     }
     maps.writeSnapshot(snapshot);
     reduces.writeSnapshot(snapshot);
+    for (ShuffleFileInfo file : storedFiles) {
+      snapshot.addRecord(
+          LogRecord.newBuilder()
+              .setShuffleFileStored(ShuffleFileStored.newBuilder().setJob(getKey()).setFile(file)));
+    }
     if (times.hasMaps()) {
       snapshot.addRecord(
           LogRecord.newBuilder()

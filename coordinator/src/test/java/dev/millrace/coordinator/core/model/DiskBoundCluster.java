@@ -182,7 +182,7 @@ public final class DiskBoundCluster {
     job.blockHosts = hostsByBlock::get;
     job.splitsPerFile = 16 / blocksPerSplit;
     job.noise = 0.15;
-    job.copiesSucceed = true;
+    job.replicasSucceed = true;
     return job;
   }
 }

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 /**
  * Prints the submit-to-commit times of a 100-worker job under seeded faults, in virtual time. It
  * runs only when it is named with {@code -Dtest}. With {@code -Dtimeline=WORKLOAD,FAULTS,SEED} it
- * prints one run's attempts instead. {@code -DfailCopies} disables the copies of map outputs.
+ * prints one run's attempts instead. {@code -DfailReplicas} disables the copies of map outputs.
  */
 class FaultExperiment {
   private static final int WORKER_COUNT = 100;
@@ -68,7 +68,7 @@ class FaultExperiment {
 
     ModelJob job = new ModelJob("seed-" + seed, 10 * WORKER_COUNT, WORKER_COUNT);
     job.request.setBackupsEnabled(faults != Faults.SLOW_WITHOUT_BACKUPS);
-    job.copiesSucceed = !Boolean.getBoolean("failCopies");
+    job.replicasSucceed = !Boolean.getBoolean("failReplicas");
     job.noise = 0.1;
     job.warmUpMillis = 1_500;
     boolean rollup = workload == Workload.ROLLUP;
@@ -94,7 +94,7 @@ class FaultExperiment {
     cluster.inboundRate = worker -> 32_000 / worker.cpuSlowdown;
     cluster.outboundRate =
         worker -> Math.min(8_400 / worker.linkSlowdown, 32_000 / worker.cpuSlowdown);
-    cluster.copyWriteRate = worker -> 10_500 / worker.diskSlowdown;
+    cluster.replicaWriteRate = worker -> 10_500 / worker.diskSlowdown;
     job.noise = 0.04;
     job.warmUpMillis = 0;
     job.mapCpuMillis = 2_650;

@@ -1,15 +1,17 @@
 package dev.millrace.coordinator.core.model;
 
-import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.protocol.PartitionGroups;
+import dev.millrace.protocol.ShuffleFiles;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.FetchFailed;
+import dev.millrace.protocol.message.LocationEntry;
 import dev.millrace.protocol.message.MapResult;
 import dev.millrace.protocol.message.ReduceResult;
+import dev.millrace.protocol.message.ShuffleFileInfo;
 import dev.millrace.protocol.message.ShuffleTotals;
 import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.protocol.message.StartAttempt;
@@ -17,12 +19,17 @@ import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.TransferKind;
 import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.protocol.message.WorkerMessage;
-import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Deque;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An attempt on a {@link ModelWorker}: it fetches if it is a reduce, computes, then writes. */
@@ -38,9 +45,11 @@ final class ModelAttempt {
 
   /** One request to one source. */
   private static final class Fetch {
-    final Deque<AttemptId> maps = new ArrayDeque<>();
+    final SequencedSet<ShuffleFileInfo> files = new LinkedHashSet<>();
     long elapsedMillis;
     long silentMillis;
+    @Nullable ShuffleFileInfo listedFile;
+    int listedEntryCount;
     double receivedBytes;
     double segmentOffsetBytes;
   }
@@ -58,6 +67,10 @@ final class ModelAttempt {
   private final BitSet fetchedMaps = new BitSet();
   private final Map<ModelWorker, Fetch> fetches = new LinkedHashMap<>();
   private final Map<ModelWorker, Fetch> queuedFetches = new LinkedHashMap<>();
+  private final Set<String> lateSources = new HashSet<>();
+  private boolean hasInseparableMap;
+  private double finishedFetchBytes;
+  private long finishedFetchMillis;
   private final ModelReader reader;
   private List<String> replicaHosts;
   private @Nullable ModelWriter writer;
@@ -276,14 +289,11 @@ final class ModelAttempt {
   }
 
   private void advanceFetches(int stepMillis) {
-    ModelWorker.Locations locations = worker.getLocations(id.getJob());
+    ModelLocations locations = worker.getLocations(id.getJob());
     for (; seenEntryCount < locations.entries.size(); seenEntryCount++) {
-      ModelWorker.Location location = locations.entries.get(seenEntryCount);
-      if (location.source() != null) {
-        queuedFetches
-            .computeIfAbsent(location.source(), _ -> new Fetch())
-            .maps
-            .add(location.attempt());
+      LocationEntry entry = locations.entries.get(seenEntryCount);
+      if (entry.hasFile()) {
+        queueMaps(entry.getFile());
       }
     }
     long stalledCount =
@@ -299,22 +309,80 @@ final class ModelAttempt {
       ModelWorker source = ready.get(cluster.random.nextInt(ready.size()));
       fetches.put(source, queuedFetches.remove(source));
     }
-    fetches
-        .entrySet()
-        .removeIf(entry -> advanceFetch(entry.getKey(), entry.getValue(), locations, stepMillis));
+    for (ModelWorker source : List.copyOf(fetches.keySet())) {
+      Fetch fetch = fetches.get(source);
+      if (advanceFetch(source, fetch, stepMillis)) {
+        fetches.remove(source);
+        finishedFetchBytes += fetch.receivedBytes;
+        finishedFetchMillis += fetch.elapsedMillis;
+      } else if (isLate(source, fetch) && lateSources.add(source.id)) {
+        List.copyOf(fetch.files).forEach(this::queueMaps);
+        List.copyOf(queuedFetches.getOrDefault(source, new Fetch()).files).forEach(this::queueMaps);
+      }
+    }
+    if (hasInseparableMap) {
+      hasInseparableMap = false;
+      discardFetchedSegments();
+    }
   }
 
-  private boolean advanceFetch(
-      ModelWorker source, Fetch fetch, ModelWorker.Locations locations, int stepMillis) {
+  private boolean isLate(ModelWorker source, Fetch fetch) {
+    return (!source.isServing() && !source.paused)
+        || fetch.silentMillis > STALLED_FETCH_MILLIS
+        || (fetch.elapsedMillis > STALLED_FETCH_MILLIS
+            && 4 * fetch.receivedBytes * (double) finishedFetchMillis
+                < finishedFetchBytes * (double) fetch.elapsedMillis);
+  }
 
-    fetch.maps.removeIf(
-        map -> fetchedMaps.get(map.getTaskIndex()) || !locations.isCurrent(map, source));
-    if (fetch.maps.isEmpty()) {
+  /** Queues the missing maps of {@code file} at their first locations that are not late. */
+  private void queueMaps(ShuffleFileInfo file) {
+    for (int mapIndex : ShuffleFiles.listMaps(file)) {
+      List<ModelLocations.Location> listed =
+          fetchedMaps.get(mapIndex)
+              ? List.of()
+              : worker.getLocations(id.getJob()).listLocations(mapIndex, worker.id);
+      Optional<ModelLocations.Location> best =
+          listed.stream()
+              .filter(location -> location.streamMaps().noneMatch(fetchedMaps::get))
+              .min(Comparator.comparing(location -> lateSources.contains(location.workerId())));
+      hasInseparableMap |= best.isEmpty() && !listed.isEmpty();
+      best.ifPresent(
+          location ->
+              queuedFetches
+                  .computeIfAbsent(cluster.getWorker(location.workerId()), _ -> new Fetch())
+                  .files
+                  .add(location.file()));
+    }
+  }
+
+  /** Drops the first files of a request while they are of no use, and returns the next one. */
+  private @Nullable ShuffleFileInfo findNextFile(ModelWorker source, Fetch fetch) {
+    while (!fetch.files.isEmpty()) {
+      var location = new ModelLocations.Location(fetch.files.getFirst(), source.id);
+      if (location.streamMaps().noneMatch(fetchedMaps::get)
+          && ((location.file().equals(fetch.listedFile) && fetch.listedEntryCount == seenEntryCount)
+              || worker.getLocations(id.getJob()).isListed(location))) {
+        fetch.listedFile = location.file();
+        fetch.listedEntryCount = seenEntryCount;
+        return location.file();
+      }
+      queueMaps(fetch.files.removeFirst());
+    }
+    return null;
+  }
+
+  private long getRangeBytes(ShuffleFileInfo file) {
+    return rangeSegmentBytes * Math.max(1, file.getMergedMapsCount());
+  }
+
+  private boolean advanceFetch(ModelWorker source, Fetch fetch, int stepMillis) {
+    ShuffleFileInfo file = findNextFile(source, fetch);
+    if (file == null) {
       return true;
     }
     if (!source.isServing()
         || cluster.isFetchBlocked.test(worker, source)
-        || source.findOutput(fetch.maps.getFirst()) == null) {
+        || source.findFile(id.getJob(), file) == null) {
       worker.addTransfer(TransferKind.SHUFFLE_FETCH, source, 0, stepMillis);
       fetch.silentMillis += stepMillis;
       if (fetch.elapsedMillis % FAILURE_REPORT_INTERVAL_MILLIS == 0
@@ -326,28 +394,27 @@ final class ModelAttempt {
       }
     } else {
       double remainingBytes =
-          (double) (fetch.maps.size() * rangeSegmentBytes) - fetch.segmentOffsetBytes + 1;
+          (double) fetch.files.stream().mapToLong(this::getRangeBytes).sum()
+              - fetch.segmentOffsetBytes
+              + 1;
       double bytes =
           source.serveMapOutput(
-              worker, Math.max(1, remainingBytes), 1 + SEEK_BYTES / (double) rangeSegmentBytes);
+              worker, Math.max(1, remainingBytes), 1 + SEEK_BYTES / (double) getRangeBytes(file));
       worker.addTransfer(TransferKind.SHUFFLE_FETCH, source, bytes, stepMillis);
       fetch.silentMillis = 0;
       fetch.receivedBytes += bytes;
       fetch.segmentOffsetBytes += bytes;
-      while (!fetch.maps.isEmpty()
-          && fetch.segmentOffsetBytes >= rangeSegmentBytes
-          && source.findOutput(fetch.maps.getFirst()) != null) {
-        AttemptId map = fetch.maps.removeFirst();
-        fetch.segmentOffsetBytes -= (double) rangeSegmentBytes;
-        if (!fetchedMaps.get(map.getTaskIndex())) {
-          fetchedMaps.set(map.getTaskIndex());
-          fingerprint +=
-              MapFingerprint.computeTerm(
-                  map.getTaskIndex(), source.findOutput(map).getResult().getMap().getDigest());
-        }
+      while (file != null
+          && fetch.segmentOffsetBytes >= getRangeBytes(file)
+          && source.findFile(id.getJob(), file) != null) {
+        fetch.files.removeFirst();
+        fetch.segmentOffsetBytes -= (double) getRangeBytes(file);
+        Arrays.stream(ShuffleFiles.listMaps(file)).forEach(fetchedMaps::set);
+        fingerprint += source.findFile(id.getJob(), file).getFingerprint();
+        file = findNextFile(source, fetch);
       }
     }
     fetch.elapsedMillis += stepMillis;
-    return fetch.maps.isEmpty();
+    return fetch.files.isEmpty();
   }
 }

@@ -75,7 +75,7 @@ public final class ModelCluster {
       worker ->
           linkBytesPerMilli
               / Math.max(worker.linkSlowdown, hasDiskLimit() ? 1 : worker.diskSlowdown / 2);
-  public ToDoubleFunction<ModelWorker> copyWriteRate = _ -> Double.POSITIVE_INFINITY;
+  public ToDoubleFunction<ModelWorker> replicaWriteRate = _ -> Double.POSITIVE_INFINITY;
 
   /** What the leaders have logged. */
   public final List<String> diagnostics = new ArrayList<>();

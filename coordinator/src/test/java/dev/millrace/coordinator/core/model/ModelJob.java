@@ -5,7 +5,9 @@ import dev.millrace.protocol.log.PlannedSplit;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.InputRange;
 import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.protocol.message.ShuffleFileInfo;
 import dev.millrace.table.pipeline.Confinement;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +44,12 @@ public final class ModelJob {
   public int skewedPartitionIndex;
 
   /** Unless this is set, every copy of a map output fails, so that recovery has to rerun maps. */
-  public boolean copiesSucceed;
+  public boolean replicasSucceed;
+
+  public boolean storageAcceptsReplicas = true;
+
+  /** By their storage IDs. */
+  public final Map<Long, ShuffleFileInfo> storedFiles = new HashMap<>();
 
   public boolean readerLeavesSlowReplicas = true;
 

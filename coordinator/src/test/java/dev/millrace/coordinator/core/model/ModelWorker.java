@@ -3,14 +3,13 @@ package dev.millrace.coordinator.core.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.coordinator.core.event.Event;
+import dev.millrace.protocol.ShuffleFiles;
 import dev.millrace.protocol.TaskSlots;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptGroup;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
-import dev.millrace.protocol.message.CopyEnded;
-import dev.millrace.protocol.message.CopyOutput;
 import dev.millrace.protocol.message.DiskActivity;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.GroupMember;
@@ -20,10 +19,13 @@ import dev.millrace.protocol.message.LocationDelta;
 import dev.millrace.protocol.message.LocationHint;
 import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.protocol.message.Register;
+import dev.millrace.protocol.message.ShuffleFileInfo;
+import dev.millrace.protocol.message.ShuffleFileWritten;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.TransferKind;
 import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.protocol.message.WriteShuffleFile;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,24 +51,6 @@ public final class ModelWorker {
   private static final int DISK_GAP_MILLIS = 450;
   private static final int MEAN_MILLIS_BETWEEN_DISK_GAPS = 3_000;
 
-  record Location(AttemptId attempt, @Nullable ModelWorker source) {}
-
-  /** The worker's copy of a job's location list. */
-  static final class Locations {
-    final List<Location> entries = new ArrayList<>();
-    private final List<ModelWorker> sources = new ArrayList<>();
-    private final Map<Integer, Location> currentLocations = new HashMap<>();
-
-    void addEntry(Location entry) {
-      entries.add(entry);
-      currentLocations.put(entry.attempt().getTaskIndex(), entry);
-    }
-
-    boolean isCurrent(AttemptId attempt, ModelWorker source) {
-      return new Location(attempt, source).equals(currentLocations.get(attempt.getTaskIndex()));
-    }
-  }
-
   public final String id;
   public final String host;
   public long diskCapacityBytes = 1L << 40;
@@ -74,6 +58,7 @@ public final class ModelWorker {
   /** Takes effect at its next registration. */
   public long slotMemoryBytes = SLOT_MEMORY_BYTES;
 
+  public String zone = "";
   public double cpuSlowdown = 1;
   public double diskSlowdown = 1;
   public double linkSlowdown = 1;
@@ -104,10 +89,10 @@ public final class ModelWorker {
   private final int slotCount;
   private final List<ModelAttempt> attempts = new ArrayList<>();
   private final Map<AttemptId, AttemptEnded> finished = new LinkedHashMap<>();
-  private final Map<CopyOutput, Double> receivedBytesByCopy = new LinkedHashMap<>();
+  private final Map<WriteShuffleFile, Double> writtenBytesByCommand = new LinkedHashMap<>();
   private final Set<JobKey> jobs = new LinkedHashSet<>();
   private final Set<JobKey> warmJobs = new HashSet<>();
-  private final Map<JobKey, Locations> locations = new HashMap<>();
+  private final Map<JobKey, ModelLocations> locations = new HashMap<>();
   private final Queue<CoordinatorMessage> inbox = new ArrayDeque<>();
   private boolean alive = true;
   private long startedAttemptCount;
@@ -137,7 +122,7 @@ public final class ModelWorker {
     closeConnection();
     alive = false;
     attempts.clear();
-    receivedBytesByCopy.clear();
+    writtenBytesByCommand.clear();
     warmJobs.clear();
     startedAttemptCount = 0;
   }
@@ -171,12 +156,15 @@ public final class ModelWorker {
         0,
         diskCapacityBytes
             - finished.values().stream()
-                .mapToLong(ended -> ended.getResult().getMap().getStoredBytes())
+                .mapToLong(ended -> ShuffleFiles.describeFile(ended).getLength())
                 .sum());
   }
 
-  public long countCopies() {
-    return finished.values().stream().filter(AttemptEnded::getIsCopy).count();
+  /** Counts the replicas of other workers' files. */
+  public long countReplicas() {
+    return finished.values().stream()
+        .filter(entry -> entry.hasShuffleFile() && entry.getShuffleFile().getMergedMapsCount() == 0)
+        .count();
   }
 
   public boolean hasJobState() {
@@ -195,12 +183,16 @@ public final class ModelWorker {
     return alive && !paused;
   }
 
-  @Nullable AttemptEnded findOutput(AttemptId attempt) {
-    return finished.get(attempt);
+  @Nullable ShuffleFileInfo findFile(JobKey job, ShuffleFileInfo file) {
+    if (file.getStorageId() != 0) {
+      return cluster.getJob(job).storedFiles.get(file.getStorageId());
+    }
+    AttemptEnded entry = finished.get(ShuffleFiles.getId(job, file));
+    return entry == null ? null : ShuffleFiles.describeFile(entry);
   }
 
-  Locations getLocations(JobKey job) {
-    return locations.computeIfAbsent(job, _ -> new Locations());
+  ModelLocations getLocations(JobKey job) {
+    return locations.computeIfAbsent(job, _ -> new ModelLocations());
   }
 
   /** Starts the first running reducer again, as after it has exhausted a used executor. */
@@ -313,7 +305,8 @@ public final class ModelWorker {
         endAttempt(attempt, attempt.buildOutcome());
       }
     }
-    List.copyOf(receivedBytesByCopy.keySet()).forEach(copy -> advanceCopy(copy, stepMillis));
+    List.copyOf(writtenBytesByCommand.keySet())
+        .forEach(command -> advanceWrite(command, stepMillis));
     while (!inbox.isEmpty() && !isAwaitingPeer(inbox.element())) {
       handleMessage(inbox.remove());
     }
@@ -348,41 +341,67 @@ public final class ModelWorker {
         .setRequestCount(byteCount >> 17);
   }
 
-  private void startCopy(CopyOutput copy) {
-    AttemptId attempt = copy.getInventoryEntry().getAttempt();
-    if (cluster.getJob(attempt.getJob()).copiesSucceed) {
-      receivedBytesByCopy.put(copy, 0.0);
+  private void startWrite(WriteShuffleFile command) {
+    ModelJob job = cluster.getJob(command.getJob());
+    if (job.replicasSucceed
+        && (job.storageAcceptsReplicas || command.getFile().getStorageId() == 0)) {
+      writtenBytesByCommand.put(command, 0.0);
     } else {
-      endCopy(attempt, false);
+      endWrite(command, 0);
     }
   }
 
-  private void advanceCopy(CopyOutput copy, int stepMillis) {
-    AttemptEnded entry = copy.getInventoryEntry();
-    ModelWorker source = cluster.getWorker(copy.getSource().getWorkerId());
-    if (!source.isServing() || cluster.isFetchBlocked.test(this, source)) {
+  /** A merge takes one step. Storage is on machines of its own, and never fails. */
+  private void advanceWrite(WriteShuffleFile command, int stepMillis) {
+    ShuffleFileInfo file = command.getFile();
+    ModelWorker source =
+        command.hasSource() ? cluster.getWorker(command.getSource().getWorkerId()) : this;
+    double bytes =
+        stepMillis * cluster.replicaWriteRate.applyAsDouble(this) / writtenBytesByCommand.size();
+    if (command.hasSource()) {
+      if (!source.isServing() || cluster.isFetchBlocked.test(this, source)) {
+        return;
+      }
+      bytes = source.sendBytes(this, bytes);
+      addTransfer(TransferKind.SHUFFLE_FETCH, source, bytes, stepMillis);
+    } else if (file.getStorageId() != 0) {
+      bytes = Math.min(file.getLength(), outbound.getShare());
+      outbound.addUse(bytes);
+    }
+    if (writtenBytesByCommand.merge(command, bytes, Double::sum) < (double) file.getLength()) {
       return;
     }
-    double bytes =
-        source.sendBytes(
-            this,
-            stepMillis * cluster.copyWriteRate.applyAsDouble(this) / receivedBytesByCopy.size());
-    addTransfer(TransferKind.SHUFFLE_FETCH, source, bytes, stepMillis);
-    if (receivedBytesByCopy.merge(copy, bytes, Double::sum)
-        >= (double) entry.getResult().getMap().getStoredBytes()) {
-      receivedBytesByCopy.remove(copy);
-      boolean succeeded = source.findOutput(entry.getAttempt()) != null;
-      if (succeeded) {
-        finished.putIfAbsent(entry.getAttempt(), entry);
-      }
-      endCopy(entry.getAttempt(), succeeded);
+    writtenBytesByCommand.remove(command);
+    List<ShuffleFileInfo> inputs =
+        command.getInputsCount() > 0
+            ? command.getInputsList()
+            : List.of(file.toBuilder().clearStorageId().build());
+    if (inputs.stream().anyMatch(input -> source.findFile(command.getJob(), input) == null)) {
+      endWrite(command, 0);
+      return;
     }
+    long length = inputs.stream().mapToLong(ShuffleFileInfo::getLength).sum();
+    AttemptId fileId = ShuffleFiles.getId(command.getJob(), file);
+    if (file.getStorageId() != 0) {
+      cluster.getJob(command.getJob()).storedFiles.put(file.getStorageId(), file);
+    } else {
+      finished.putIfAbsent(
+          fileId,
+          AttemptEnded.newBuilder()
+              .setAttempt(fileId)
+              .setShuffleFile(file.toBuilder().setLength(length))
+              .build());
+    }
+    endWrite(command, length);
   }
 
-  private void endCopy(AttemptId attempt, boolean succeeded) {
+  private void endWrite(WriteShuffleFile command, long length) {
     sendMessage(
         WorkerMessage.newBuilder()
-            .setCopyEnded(CopyEnded.newBuilder().setAttempt(attempt).setSucceeded(succeeded)));
+            .setShuffleFileWritten(
+                ShuffleFileWritten.newBuilder()
+                    .setJob(command.getJob())
+                    .setFile(command.getFile().toBuilder().setLength(length))));
   }
 
   private List<ModelAttempt> listRunningAttempts() {
@@ -443,6 +462,7 @@ public final class ModelWorker {
                     .setWorkerId(id)
                     .setIncarnation(incarnation)
                     .setHost(host)
+                    .setZone(zone)
                     .setSlotCount(slotCount)
                     .setTaskMemoryBytes(slotMemoryBytes)
                     .setStartedAttemptCount(startedAttemptCount)
@@ -473,7 +493,7 @@ public final class ModelWorker {
             .filter(attempt -> attempt.id.equals(change.getAttempt()))
             .forEach(attempt -> attempt.setReplicaHosts(change.getReplicaHostsList()));
       }
-      case COPY_OUTPUT -> startCopy(message.getCopyOutput());
+      case WRITE_SHUFFLE_FILE -> startWrite(message.getWriteShuffleFile());
       case LOCATION_HINT -> applyHint(message.getLocationHint());
       case LOCATION_DELTA -> applyDelta(message.getLocationDelta());
       case REMOVE_JOB -> {
@@ -492,48 +512,36 @@ public final class ModelWorker {
             < message.getLocationHint().getEntryCount();
   }
 
-  private Locations getPeerLocations(LocationHint hint) {
+  private ModelLocations getPeerLocations(LocationHint hint) {
     return cluster.getWorker(hint.getPeer().getWorkerId()).getLocations(hint.getJob());
   }
 
   private void applyHint(LocationHint hint) {
-    Locations list = getLocations(hint.getJob());
-    Locations peer = getPeerLocations(hint);
+    ModelLocations list = getLocations(hint.getJob());
+    ModelLocations peer = getPeerLocations(hint);
     list.sources.addAll(peer.sources.subList(list.sources.size(), hint.getSourceCount()));
     peer.entries.subList(list.entries.size(), hint.getEntryCount()).forEach(list::addEntry);
   }
 
   private void applyDelta(LocationDelta delta) {
-    Locations list = getLocations(delta.getJob());
+    ModelLocations list = getLocations(delta.getJob());
     assertThat(delta.getFirstSourceIndex()).isEqualTo(list.sources.size());
     assertThat(delta.getFirstEntryIndex()).isEqualTo(list.entries.size());
-    delta
-        .getSourcesList()
-        .forEach(source -> list.sources.add(cluster.getWorker(source.getWorkerId())));
     locationDeltaCount++;
-    directLocationCount += delta.getMapIndexesCount();
-    for (int row = 0; row < delta.getMapIndexesCount(); row++) {
-      AttemptId attempt =
-          AttemptId.newBuilder()
-              .setJob(delta.getJob())
-              .setTaskIndex(delta.getMapIndexes(row))
-              .setEpoch(delta.getAttemptEpochs(row))
-              .setNumber(delta.getAttemptNumbers(row))
-              .build();
-      int sourceIndex = delta.getSourceIndexes(row);
-      list.addEntry(new Location(attempt, sourceIndex < 0 ? null : list.sources.get(sourceIndex)));
-    }
+    directLocationCount += delta.getEntriesCount();
+    list.applyDelta(delta);
   }
 
   private void cancelAttempts(Predicate<AttemptId> selector) {
     finished.values().stream()
-        .filter(ended -> selector.test(ended.getAttempt()) && !ended.getIsCopy())
+        .filter(ended -> selector.test(ended.getAttempt()) && !ended.hasShuffleFile())
         .forEach(
             ended -> pageCache.deleteFile((double) ended.getResult().getMap().getStoredBytes()));
     finished.keySet().removeIf(selector);
-    receivedBytesByCopy
+    writtenBytesByCommand
         .keySet()
-        .removeIf(copy -> selector.test(copy.getInventoryEntry().getAttempt()));
+        .removeIf(
+            command -> selector.test(ShuffleFiles.getId(command.getJob(), command.getFile())));
     for (ModelAttempt attempt : List.copyOf(attempts)) {
       if (selector.test(attempt.id) && attempt.isFrozen()) {
         cluster.scheduleAction(SUSPENSION_TIMEOUT_MILLIS, () -> endCancelledAttempt(attempt));

@@ -13,17 +13,17 @@ import dev.millrace.coordinator.core.view.WorkerView;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Copies of map outputs on a second worker. */
-class OutputCopyTest {
+/** Small shuffle files, which go to storage. */
+class StorageReplicaTest {
   private final ModelCluster cluster = new ModelCluster(CoreConfig.DEFAULT, 1);
   private final ModelJob job = new ModelJob("job", 100, 20);
   private final List<ModelWorker> firstHost = cluster.addHost(4);
 
-  OutputCopyTest() {
+  StorageReplicaTest() {
     for (int index = 1; index < 5; index++) {
       cluster.addHost(4);
     }
-    job.copiesSucceed = true;
+    job.replicasSucceed = true;
   }
 
   @Test
@@ -40,25 +40,65 @@ class OutputCopyTest {
   }
 
   @Test
-  void mapsRerunWhenBothCopiesAreLost() {
-    cluster.scheduleAction(
-        3_500, () -> cluster.workers.subList(0, 16).forEach(ModelWorker::killProcess));
-    cluster.runJob(job);
+  void noStoredMapRerunsWhenMostWorkersAndTheLeaderAreLostAtOnce() {
+    cluster.submitJob(job);
+    cluster.runFor(3_500);
+    cluster.workers.subList(0, 16).forEach(ModelWorker::killProcess);
+    cluster.restartCoordinator();
 
-    assertThat(listRepeatedMaps()).isNotEmpty();
+    cluster.awaitCommit(job);
+
+    assertThat(listRepeatedMaps()).isEmpty();
   }
 
   @Test
-  void reducersSwitchToTheCopiesOfAnUnreachableHost() {
+  void smallOutputsAreMergedBeforeTheyAreStoredAndOnlyTheLatestAreLost() {
+    var large = new ModelJob("large", 1_000, 20);
+    large.replicasSucceed = true;
+    large.mapCpuMillis = 200;
+    cluster.scheduleAction(
+        9_000, () -> cluster.workers.subList(0, 10).forEach(ModelWorker::killProcess));
+
+    cluster.runJob(large);
+
+    assertThat(large.storedFiles.size()).isLessThan(400);
+    assertThat(cluster.getTimeline(large))
+        .filteredOn(attempt -> attempt.reason() == AttemptReason.RERUN)
+        .as("what ten workers finish within a second")
+        .hasSizeLessThanOrEqualTo(10 * 5);
+  }
+
+  @Test
+  void aDrainingWorkerHandsOverLargeOutputsEvenWithoutBackups() {
+    job.segmentBytes = 1 << 20;
+    job.request.setBackupsEnabled(false);
+    ModelWorker leaving = firstHost.getFirst();
+    cluster.submitJob(job);
+    cluster.runFor(2_500);
+
+    cluster.sendRequest(new Request.DrainWorker(ModelCluster.ADMINISTRATOR, leaving.id, true));
+    cluster.runFor(1_500);
+
+    assertThat(cluster.sendRequest(new Request.ListWorkers()))
+        .filteredOn(worker -> worker.id().equals(leaving.id))
+        .extracting(WorkerView::state)
+        .containsExactly(WorkerView.State.DRAINED);
+    leaving.killProcess();
+    cluster.awaitCommit(job);
+    assertThat(listRepeatedMaps()).isEmpty();
+  }
+
+  @Test
+  void reducersUseTheReplicasOfAnUnreachableHost() {
     cluster.scheduleAction(
         4_500, () -> cluster.isFetchBlocked = (_, source) -> firstHost.contains(source));
     cluster.runJob(job);
 
-    assertThat(listRepeatedMaps()).as("the host's last wave, which has no copies").hasSize(4);
+    assertThat(listRepeatedMaps()).isEmpty();
   }
 
   @Test
-  void aSwitchToSeveralCopiesCostsEachReducerOneMessage() {
+  void aLostWorkerCostsEachReducerOneMessage() {
     ModelWorker reducerWorker = cluster.workers.getLast();
     cluster.submitJob(job);
     cluster.runFor(4_900);
@@ -73,7 +113,7 @@ class OutputCopyTest {
   }
 
   @Test
-  void copiesAreKnownAgainAfterAFailover() {
+  void replicasAreKnownAgainAfterAFailover() {
     cluster.scheduleAction(3_200, cluster::restartCoordinator);
     cluster.scheduleAction(3_900, () -> firstHost.forEach(ModelWorker::killProcess));
     cluster.submitJob(job);
@@ -84,7 +124,7 @@ class OutputCopyTest {
   }
 
   @Test
-  void copiesThatWereLostWithTheLeaderAreReplaced() {
+  void noFinishedMapRerunsWhenHostsAreLostWithAndAfterTheLeader() {
     job.mapCpuMillis = 3_000;
     cluster.submitJob(job);
     cluster.runFor(6_500);
@@ -98,7 +138,7 @@ class OutputCopyTest {
   }
 
   @Test
-  void originalsAreServedAfterAFailoverEvenIfTheirCopiesRegisterFirst() {
+  void originalsAreServedAfterAFailover() {
     cluster.submitJob(job);
     cluster.runFor(3_500);
     cluster.restartCoordinator();
@@ -118,8 +158,8 @@ class OutputCopyTest {
   }
 
   @Test
-  void eachCheapOutputIsCopiedOnceAndDeletedWithItsJob() {
-    assertThat(countCopiesAfterMaps()).isEqualTo(100);
+  void eachCheapOutputIsStoredOnceAndDeletedWithItsJob() {
+    assertThat(countStoredMapsAfterMaps()).isEqualTo(100);
 
     cluster.awaitCommit(job);
     cluster.runFor(100);
@@ -127,31 +167,31 @@ class OutputCopyTest {
   }
 
   @Test
-  void outputsOfAFastFirstWaveAreCopiedOnceMapsTakeLonger() {
+  void outputsOfAFastFirstWaveAreStoredToo() {
     job.mapCpuMillis = 50;
     cluster.scheduleAction(60, () -> job.mapCpuMillis = 1_250);
 
-    assertThat(countCopiesAfterMaps()).isEqualTo(100);
+    assertThat(countStoredMapsAfterMaps()).isEqualTo(100);
   }
 
   @Test
-  void largeOutputsAreNotCopied() {
+  void largeOutputsAreNotStored() {
     job.segmentBytes = 1 << 20;
 
-    assertThat(countCopiesAfterMaps()).isZero();
+    assertThat(countStoredMapsAfterMaps()).isZero();
   }
 
   @Test
-  void nothingIsCopiedWithoutBackups() {
+  void nothingIsStoredWithoutBackups() {
     job.request.setBackupsEnabled(false);
 
-    assertThat(countCopiesAfterMaps()).isZero();
+    assertThat(countStoredMapsAfterMaps()).isZero();
   }
 
-  private long countCopiesAfterMaps() {
+  private long countStoredMapsAfterMaps() {
     cluster.submitJob(job);
     cluster.runFor(5_600);
-    return cluster.workers.stream().mapToLong(ModelWorker::countCopies).sum();
+    return job.storedFiles.size();
   }
 
   private List<AttemptView> listRepeatedMaps() {

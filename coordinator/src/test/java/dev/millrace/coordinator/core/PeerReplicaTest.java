@@ -13,45 +13,54 @@ import dev.millrace.protocol.message.TaskKind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Copies of map outputs whose transfers are bound by bandwidth: 4 MB in 0.4 s. */
-class LargeCopyTest {
+/** Replicas of map outputs whose transfers are bound by bandwidth: 4 MB in 0.4 s. */
+class PeerReplicaTest {
   private static final int WORKER_COUNT = 40;
 
   private final ModelCluster cluster = ModelCluster.withWorkers(WORKER_COUNT);
   private final ModelWorker victim = cluster.workers.getFirst();
   private final ModelJob job = new ModelJob("job", 8 * WORKER_COUNT, WORKER_COUNT);
 
-  LargeCopyTest() {
+  PeerReplicaTest() {
     cluster.linkBytesPerMilli = 10_000;
-    job.copiesSucceed = true;
+    job.replicasSucceed = true;
     job.mapCpuMillis = 3_000;
     job.segmentBytes = 100_000;
   }
 
   @Test
-  void aLostWorkersShareOfTheShuffleIsSpreadOverSeveralMirrors() {
-    cluster.scheduleAction(20_000, victim::killProcess);
-    cluster.runJob(job);
+  void replicasAreSpreadOverAnotherZoneSoThatAZoneCanBeLost() {
+    cluster.workers.subList(0, 13).forEach(worker -> worker.zone = "a");
+    cluster.workers.forEach(ModelWorker::closeConnection);
+    cluster.runFor(100);
+    cluster.submitJob(job);
+    cluster.runFor(20_800);
+    assertThat(cluster.workers.subList(13, WORKER_COUNT))
+        .allMatch(worker -> worker.countReplicas() < 13);
 
-    assertThat(
-            cluster.getTimeline(job).stream()
-                .filter(attempt -> attempt.state() == AttemptState.OUTPUT_LOST)
-                .map(AttemptView::message))
-        .as("each message names the mirror")
-        .hasSize(6)
-        .doesNotHaveDuplicates();
+    cluster.workers.subList(0, 13).forEach(ModelWorker::killProcess);
+    cluster.awaitCommit(job);
+
+    assertThat(cluster.getTimeline(job))
+        .noneMatch(attempt -> attempt.state() == AttemptState.OUTPUT_LOST);
   }
 
   @Test
-  void noTransferStartsWhileReducersFetch() {
-    job.noise = 0.02;
-    job.reduceCpuMillis = 10_000;
+  void observedLossesJustifyReplicasOfLargerOutputs() {
+    job.segmentBytes = 400_000;
     cluster.submitJob(job);
-    cluster.runFor(32_000);
+    cluster.runFor(7_000);
+    assertThat(countReplicas()).isZero();
 
-    assertThat(cluster.workers.stream().mapToLong(ModelWorker::countCopies).sum())
-        .as("all but the last wave, whose first map ends before any reducer starts")
-        .isBetween(7L * WORKER_COUNT, 7L * WORKER_COUNT + 2);
+    cluster.workers.subList(0, 10).forEach(ModelWorker::killProcess);
+    cluster.runFor(7_000);
+
+    assertThat(countReplicas()).isGreaterThanOrEqualTo(60);
+  }
+
+  private long countReplicas() {
+    return job.storedFiles.size()
+        + cluster.workers.stream().mapToLong(ModelWorker::countReplicas).sum();
   }
 
   @Test
@@ -73,8 +82,8 @@ class LargeCopyTest {
   }
 
   @Test
-  void aSlowMirrorMakesNoSourceSuspect() {
-    cluster.copyWriteRate = worker -> worker.equals(victim) ? 100 : Double.POSITIVE_INFINITY;
+  void aSlowPeerMakesNoSourceSuspect() {
+    cluster.replicaWriteRate = worker -> worker.equals(victim) ? 100 : Double.POSITIVE_INFINITY;
     assertNoSuspectSourceDuringMaps(victim.id);
   }
 
@@ -85,12 +94,12 @@ class LargeCopyTest {
     assertNoSuspectSourceDuringMaps("none");
   }
 
-  private void assertNoSuspectSourceDuringMaps(String slowMirrorId) {
+  private void assertNoSuspectSourceDuringMaps(String slowPeerId) {
     cluster.submitJob(job);
     cluster.runFor(23_000);
     assertThat(cluster.sendRequest(new Request.ListWorkers()))
         .filteredOn(worker -> worker.problem() != null)
         .allMatch(
-            worker -> worker.id().equals(slowMirrorId) && worker.problem().contains("receives"));
+            worker -> worker.id().equals(slowPeerId) && worker.problem().contains("receives"));
   }
 }

@@ -1,0 +1,193 @@
+package dev.millrace.coordinator.core.shuffle;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Attempt;
+import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.Task;
+import dev.millrace.coordinator.core.graph.TaskGraph;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.view.AttemptState;
+import dev.millrace.protocol.MapFingerprint;
+import dev.millrace.protocol.ShuffleFiles;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.ShuffleFileInfo;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shuffle files of one job and their locations. A map's output is available while some file
+ * with a location holds it. Each file holds the winning version of its maps, and each map is in at
+ * most one merged file.
+ */
+final class ShuffleCatalog {
+  private final Job job;
+  private final TaskGraph graph;
+  private final LogicalClock clock;
+  private final LocationLog locations;
+  private final Map<AttemptId, TrackedFile> filesById = new LinkedHashMap<>();
+  private final Map<Worker, Set<TrackedFile>> filesByWorker = new HashMap<>();
+
+  /** The oldest first. */
+  private final List<List<TrackedFile>> filesByMap;
+
+  private final Map<Task, Long> lossMillisByMap = new HashMap<>();
+
+  ShuffleCatalog(Job job, TaskGraph graph, LogicalClock clock, LocationLog locations) {
+    this.job = job;
+    this.graph = graph;
+    this.clock = clock;
+    this.locations = locations;
+    filesByMap = new ArrayList<>(Collections.nCopies(job.getMaps().getTaskCount(), List.of()));
+  }
+
+  @Nullable TrackedFile findFile(AttemptId id) {
+    return filesById.get(id);
+  }
+
+  List<TrackedFile> listFiles() {
+    return List.copyOf(filesById.values());
+  }
+
+  List<TrackedFile> listFiles(Worker worker) {
+    return List.copyOf(filesByWorker.getOrDefault(worker, Set.of()));
+  }
+
+  List<TrackedFile> getFiles(Task map) {
+    return filesByMap.get(map.getIndex());
+  }
+
+  boolean hasMergedFile(Task map) {
+    return getFiles(map).stream().anyMatch(TrackedFile::isMerged);
+  }
+
+  long getLossMillis(Task map) {
+    return lossMillisByMap.getOrDefault(map, 0L);
+  }
+
+  /**
+   * Returns the file that {@code info} describes, to which the caller must add a location. Returns
+   * null if it is stale, or if one of its maps is in another merged file.
+   */
+  @Nullable TrackedFile tryAddFile(ShuffleFileInfo info) {
+    AttemptId id = ShuffleFiles.getId(job.getLedger().getKey(), info);
+    TrackedFile known = filesById.get(id);
+    if (known != null) {
+      return known.info.getFingerprint() == info.getFingerprint() ? known : null;
+    }
+    List<Task> maps = new ArrayList<>();
+    long fingerprint = 0;
+    for (int mapIndex : ShuffleFiles.listMaps(info)) {
+      Task map = graph.findTask(id.toBuilder().setTaskIndex(mapIndex).build());
+      if (map == null
+          || !map.hasWinner()
+          || (info.getMergedMapsCount() > 0 && hasMergedFile(map))) {
+        return null;
+      }
+      maps.add(map);
+      fingerprint +=
+          MapFingerprint.computeTerm(mapIndex, map.getWinner().getResult().getMap().getDigest());
+    }
+    if (fingerprint != info.getFingerprint()) {
+      return null;
+    }
+    var file = new TrackedFile(id, info, List.copyOf(maps));
+    filesById.put(id, file);
+    for (Task map : maps) {
+      filesByMap.set(
+          map.getIndex(), Stream.concat(getFiles(map).stream(), Stream.of(file)).toList());
+    }
+    return file;
+  }
+
+  void addLocation(TrackedFile file, Worker worker) {
+    if (filesByWorker.computeIfAbsent(worker, _ -> new LinkedHashSet<>()).add(file)) {
+      file.workers = Stream.concat(file.workers.stream(), Stream.of(worker)).toList();
+      appendEntry(file);
+    }
+  }
+
+  /** Sets the replica in storage; a {@code storageId} of 0 removes it for {@code cause}. */
+  void setStorageId(TrackedFile file, long storageId, String cause) {
+    file.info = file.info.toBuilder().setStorageId(storageId).build();
+    appendEntry(file);
+    forgetIfLost(file, cause);
+  }
+
+  /** Cancels the reruns of the file's maps that had no other. */
+  void markAvailable(TrackedFile file, String message) {
+    for (Task map : file.maps) {
+      if (map.getOutputState() == Task.OutputState.MISSING) {
+        map.getAttempts().stream()
+            .filter(attempt -> attempt.getState() == AttemptState.OUTPUT_LOST)
+            .reduce((_, later) -> later)
+            .ifPresent(Attempt::markOutputRestored);
+        graph.setOutputState(map, Task.OutputState.AVAILABLE);
+        graph.cancelAttempts(map.getRunning(), message);
+      }
+    }
+  }
+
+  void listFile(TrackedFile file) {
+    if (!file.isListed && file.equals(filesById.get(file.id))) {
+      file.isListed = true;
+      appendEntry(file);
+    }
+  }
+
+  /** Withdraws one replica, and lists the other files of its maps. */
+  void removeLocation(TrackedFile file, Worker worker, String cause) {
+    requireNonNull(filesByWorker.get(worker)).remove(file);
+    file.workers = file.workers.stream().filter(other -> !other.equals(worker)).toList();
+    if (worker.isConnected()) {
+      file.maps.forEach(map -> getFiles(map).forEach(this::listFile));
+      appendEntry(file);
+    }
+    forgetIfLost(file, cause);
+  }
+
+  void removeFile(TrackedFile file, String cause) {
+    file.workers.forEach(worker -> removeLocation(file, worker, cause));
+    if (file.isInStorage()) {
+      setStorageId(file, 0, cause);
+    }
+  }
+
+  /** Withdraws all replicas of a disconnected worker with one entry. */
+  void removeWorker(Worker worker, String cause) {
+    locations.removeSource(worker);
+    listFiles(worker).forEach(file -> removeLocation(file, worker, cause));
+    filesByWorker.remove(worker);
+  }
+
+  private void appendEntry(TrackedFile file) {
+    if (file.isListed) {
+      locations.appendFile(file);
+    }
+  }
+
+  private void forgetIfLost(TrackedFile file, String cause) {
+    if (!file.workers.isEmpty() || file.isInStorage()) {
+      return;
+    }
+    filesById.remove(file.id);
+    for (Task map : file.maps) {
+      filesByMap.set(
+          map.getIndex(), getFiles(map).stream().filter(other -> !other.equals(file)).toList());
+      if (getFiles(map).isEmpty()) {
+        map.getAttempts().forEach(attempt -> attempt.markOutputLost(cause));
+        lossMillisByMap.put(map, clock.getActiveMillis());
+        graph.setOutputState(map, Task.OutputState.MISSING);
+      }
+    }
+  }
+}

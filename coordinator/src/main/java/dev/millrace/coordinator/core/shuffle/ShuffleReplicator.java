@@ -1,0 +1,402 @@
+package dev.millrace.coordinator.core.shuffle;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.millrace.coordinator.core.cluster.BoundedScan;
+import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.Task;
+import dev.millrace.coordinator.core.graph.TaskGraph;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.protocol.ShuffleFiles;
+import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.log.ShuffleFileStored;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.ShuffleFileInfo;
+import dev.millrace.protocol.message.WriteShuffleFile;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the new outputs of one job on each worker into batches, has the small ones merged, and
+ * has the resulting files replicated to storage or to a peer.
+ *
+ * <p>Reducers learn of an output that will be merged only as part of its merged file, so none of
+ * them holds a part of that file. Merging therefore ends when they start to fetch eagerly.
+ */
+final class ShuffleReplicator {
+  /** With the merge and the upload, a small output is in storage within about a second. */
+  static final long BATCH_MILLIS = 750;
+
+  private static final int MAX_MERGE_INPUT_COUNT = 256;
+
+  /** Failed replicas alternate between storage and peers. After this many, a rerun must do. */
+  private static final int MAX_FAILED_REPLICA_COUNT = 4;
+
+  /** Sets the numbers of merged files apart from those of attempts. */
+  private static final int FIRST_MERGE_NUMBER = 1 << 30;
+
+  /** What one worker has yet to merge and to replicate. */
+  private static final class Backlog {
+    private final Worker worker;
+    private final List<TrackedFile> batch = new ArrayList<>();
+
+    /** The refused files are last. They stay, because a job's first maps can be its fastest. */
+    private final SequencedSet<TrackedFile> queue = new LinkedHashSet<>();
+
+    private long batchEndMillis;
+    private int writeCount;
+
+    private Backlog(Worker worker) {
+      this.worker = worker;
+    }
+  }
+
+  /** A command to {@code writer} that makes a file from {@code inputs} of {@code sender}. */
+  private record Write(
+      ShuffleFileInfo file, List<TrackedFile> inputs, Backlog sender, Worker writer) {
+    boolean isMerge() {
+      return inputs.size() > 1;
+    }
+  }
+
+  private final Job job;
+  private final int epoch;
+  private final Outbox outbox;
+  private final LogicalClock clock;
+  private final Cluster cluster;
+  private final TaskGraph graph;
+  private final ReplicationPolicy policy;
+  private final ShuffleCatalog catalog;
+
+  /** The next peer to get a replica is first. */
+  private final SequencedMap<Worker, Backlog> backlogs = new LinkedHashMap<>();
+
+  /** The next one to write to storage is first. */
+  private final SequencedSet<Backlog> activeBacklogs = new LinkedHashSet<>();
+
+  private final Map<AttemptId, Write> writes = new LinkedHashMap<>();
+  private int nextNumber;
+  private boolean mergesOutputs = true;
+  private boolean usesPeers = true;
+  private boolean usesStorage = true;
+
+  ShuffleReplicator(
+      Job job,
+      int epoch,
+      Outbox outbox,
+      LogicalClock clock,
+      Cluster cluster,
+      TaskGraph graph,
+      ReplicationPolicy policy,
+      ShuffleCatalog catalog) {
+    this.job = job;
+    this.epoch = epoch;
+    this.outbox = outbox;
+    this.clock = clock;
+    this.cluster = cluster;
+    this.graph = graph;
+    this.policy = policy;
+    this.catalog = catalog;
+    nextNumber = FIRST_MERGE_NUMBER + job.getLedger().getFirstAttemptNumber();
+  }
+
+  void addWorker(Worker worker) {
+    backlogs.put(worker, new Backlog(worker));
+  }
+
+  /** Requires that the catalog has removed the worker, which had {@code files}. */
+  void removeWorker(Worker worker, List<TrackedFile> files) {
+    activeBacklogs.remove(backlogs.remove(worker));
+    for (Map.Entry<AttemptId, Write> entry : List.copyOf(writes.entrySet())) {
+      Write write = entry.getValue();
+      if (write.writer().equals(worker) || write.sender().worker.equals(worker)) {
+        graph.sendCancel(write.writer(), entry.getKey());
+        endWrite(entry.getKey());
+        write.inputs().forEach(this::queueFile);
+      }
+    }
+    files.forEach(this::queueFile);
+  }
+
+  /** Adds a new output to its worker's batch, and lists it unless it will be merged. */
+  void addOutput(TrackedFile output, Worker worker) {
+    Task map = output.maps.getFirst();
+    // Of the maps of a lost file, each reducer lacks all or none, but those of two files differ.
+    boolean isRerun = catalog.getLossMillis(map) > 0 || catalog.getFiles(map).size() > 1;
+    if (!mergesOutputs
+        || !ReplicationPolicy.isWorthMerging(job, output)
+        || (isRerun && !job.getFetchingReducers().isEmpty())) {
+      catalog.listFile(output);
+    }
+    Backlog backlog = getBacklog(worker);
+    // A job that ends within one batch interval pays for no replica.
+    if (output.isListed && clock.getActiveMillis() - job.getFirstResultMillis() >= BATCH_MILLIS) {
+      queueFile(output);
+      startReplicas(backlog);
+      return;
+    }
+    if (backlog.batch.isEmpty()) {
+      backlog.batchEndMillis = clock.getActiveMillis() + BATCH_MILLIS;
+    }
+    backlog.batch.add(output);
+    activeBacklogs.add(backlog);
+    if (backlog.batch.size() == MAX_MERGE_INPUT_COUNT || worker.isDecommissioning()) {
+      closeBatch(backlog);
+      startReplicas(backlog);
+    }
+  }
+
+  /** Has a file replicated if it needs that. Must follow the loss of one of its locations. */
+  void queueFile(TrackedFile file) {
+    for (Worker worker : file.workers) {
+      getBacklog(worker).queue.addFirst(file);
+      activeBacklogs.add(getBacklog(worker));
+    }
+  }
+
+  void startHandover(Worker worker) {
+    closeBatch(getBacklog(worker));
+    for (TrackedFile file : catalog.listFiles(worker)) {
+      file.failedReplicaCount = 0;
+      queueFile(file);
+    }
+  }
+
+  /** Starts the last merges, and lists their inputs, because reducers must not wait for them. */
+  void stopMerging() {
+    if (mergesOutputs) {
+      mergesOutputs = false;
+      for (Backlog backlog : List.copyOf(activeBacklogs)) {
+        if (backlog.batch.stream().anyMatch(output -> !output.isListed)) {
+          closeBatch(backlog);
+        }
+      }
+      writes.values().stream()
+          .filter(Write::isMerge)
+          .forEach(write -> write.inputs().forEach(catalog::listFile));
+    }
+  }
+
+  void stopUsingPeers() {
+    usesPeers = false;
+  }
+
+  void stopUsingStorage() {
+    usesStorage = false;
+  }
+
+  void startDueWrites() {
+    for (Backlog backlog : List.copyOf(activeBacklogs)) {
+      // While storage is at its limit, batches grow.
+      if (backlog.batchEndMillis <= clock.getActiveMillis() && policy.mayWriteToStorage()) {
+        closeBatch(backlog);
+      }
+      startReplicas(backlog);
+      if (backlog.batch.isEmpty() && backlog.queue.isEmpty()) {
+        activeBacklogs.remove(backlog);
+      }
+    }
+  }
+
+  void onFileWritten(Worker worker, ShuffleFileInfo written) {
+    AttemptId id = ShuffleFiles.getId(job.getLedger().getKey(), written);
+    Write write = writes.get(id);
+    if (write == null
+        || !write.writer().equals(worker)
+        || write.file().getStorageId() != written.getStorageId()) {
+      return;
+    }
+    endWrite(id);
+    TrackedFile input = write.inputs().getFirst();
+    if (write.isMerge()) {
+      finishMerge(write, id, written.getLength());
+    } else if (written.getLength() != input.info.getLength()) {
+      input.failedReplicaCount++;
+      queueFile(input);
+    } else if (written.getStorageId() != 0) {
+      if (input.equals(catalog.findFile(id)) && usesStorage) {
+        catalog.setStorageId(input, written.getStorageId(), "");
+        outbox.appendRecord(
+            LogRecord.newBuilder()
+                .setShuffleFileStored(
+                    ShuffleFileStored.newBuilder().setJob(id.getJob()).setFile(input.info)));
+      }
+    } else if (input.equals(catalog.findFile(id))) {
+      catalog.addLocation(input, worker);
+      queueFile(input); // The peer may have begun to decommission.
+    } else {
+      graph.sendCancel(worker, id);
+    }
+    startReplicas(write.sender());
+  }
+
+  private void finishMerge(Write write, AttemptId id, long length) {
+    TrackedFile merged =
+        length == 0 ? null : catalog.tryAddFile(write.file().toBuilder().setLength(length).build());
+    if (merged == null) {
+      graph.sendCancel(write.writer(), id);
+      write.inputs().forEach(catalog::listFile);
+      write.inputs().forEach(this::queueFile);
+    } else {
+      catalog.addLocation(merged, write.writer());
+      catalog.listFile(merged);
+      queueFile(merged);
+      catalog.markAvailable(merged, "A merged file has the output");
+    }
+  }
+
+  private void closeBatch(Backlog backlog) {
+    List<TrackedFile> inputs =
+        backlog.batch.stream()
+            .filter(output -> !output.isListed && output.workers.contains(backlog.worker))
+            .toList();
+    if (inputs.size() > 1) {
+      backlog.batch.removeAll(inputs);
+      startMerge(backlog, inputs);
+    }
+    backlog.batch.forEach(catalog::listFile);
+    backlog.batch.forEach(this::queueFile);
+    backlog.batch.clear();
+  }
+
+  private void startMerge(Backlog backlog, List<TrackedFile> inputs) {
+    WriteShuffleFile.Builder command = WriteShuffleFile.newBuilder();
+    ShuffleFileInfo.Builder merged =
+        ShuffleFiles.newBuilder(inputs.getFirst().id).setEpoch(epoch).setNumber(nextNumber++);
+    for (TrackedFile input : inputs) {
+      command.addInputs(input.info);
+      merged
+          .addMergedMaps(input.id.getTaskIndex())
+          .setFingerprint(merged.getFingerprint() + input.info.getFingerprint());
+    }
+    startWrite(new Write(merged.build(), inputs, backlog, backlog.worker), command);
+  }
+
+  private void startReplicas(Backlog backlog) {
+    while (!backlog.queue.isEmpty()
+        && backlog.writeCount <= 2 * backlog.worker.getSlotCount()
+        && job.getHold() != Job.Hold.ALL_TASKS) {
+      TrackedFile file = backlog.queue.removeFirst();
+      if (lacksReplica(file, backlog.worker) && !tryStartReplica(file, backlog)) {
+        backlog.queue.addLast(file);
+        return;
+      }
+    }
+  }
+
+  /** An unlisted file is in a batch or a merge, or is the member of a merged file. */
+  private boolean lacksReplica(TrackedFile file, Worker worker) {
+    return file.isListed
+        && file.workers.contains(worker)
+        && !file.isInStorage()
+        && !writes.containsKey(file.id)
+        && file.failedReplicaCount < MAX_FAILED_REPLICA_COUNT
+        && (file.isMerged() || !catalog.hasMergedFile(file.maps.getFirst()))
+        && countStayingWorkers(file) < (worker.isDecommissioning() ? 1 : 2);
+  }
+
+  private boolean tryStartReplica(TrackedFile file, Backlog backlog) {
+    Worker worker = backlog.worker;
+    boolean isHandover = worker.isDecommissioning();
+    boolean isSmall = ReplicationPolicy.isSmall(file, ReplicationPolicy.STORAGE_COST_FACTOR);
+    boolean isRequired = isHandover || isSmall;
+    // Nothing could use the replica of the only worker, unless that is expected to be replaced.
+    boolean isUseful =
+        job.hasBackupsEnabled()
+            && job.needsMapOutput()
+            && (cluster.getWorkerCount() > 1 || worker.isReclaimable());
+    if (!(isHandover || isUseful)
+        || !(isRequired || policy.isCheaperThanRerun(job, file, worker, 1))) {
+      return false;
+    }
+    boolean hasFailed = file.failedReplicaCount % 2 == 1;
+    boolean prefersStorage =
+        isSmall
+            || (!isHandover
+                && policy.isCheaperThanRerun(
+                    job, file, worker, ReplicationPolicy.STORAGE_COST_FACTOR));
+    Worker peer = isSmall && !hasFailed && usesStorage ? null : findPeer(file, worker, true);
+    if (peer == null && (prefersStorage == hasFailed || !usesStorage)) {
+      peer = findPeer(file, worker, false);
+    }
+    if (peer != null) {
+      startWrite(
+          new Write(file.info, List.of(file), backlog, peer),
+          WriteShuffleFile.newBuilder().setSource(worker.getSource()));
+      return true;
+    }
+    if (!usesStorage || !(isHandover || (prefersStorage && policy.mayWriteToStorage()))) {
+      return false;
+    }
+    policy.countStorageFile();
+    activeBacklogs.addLast(backlog);
+    long storageId = ((long) epoch << Integer.SIZE) + nextNumber++;
+    startWrite(
+        new Write(
+            file.info.toBuilder().setStorageId(storageId).build(), List.of(file), backlog, worker),
+        WriteShuffleFile.newBuilder());
+    return true;
+  }
+
+  /** Takes the peers in turn, so that none has to serve far more than the others. */
+  private @Nullable Worker findPeer(TrackedFile file, Worker worker, boolean needsOtherDomain) {
+    // Waves of maps would otherwise pair the same workers, of which neither could be found slow.
+    for (int count = Math.floorMod(file.info.getFingerprint(), 4); count > 0; count--) {
+      takeNextPeer();
+    }
+    for (int count = usesPeers ? Math.min(backlogs.size(), BoundedScan.LIMIT) : 0;
+        count > 0;
+        count--) {
+      Worker peer = takeNextPeer();
+      if (peer.isHealthy()
+          && !peer.isDecommissioning()
+          && !file.workers.contains(peer)
+          && (needsOtherDomain
+              ? ReplicationPolicy.isInOtherFailureDomain(peer, worker)
+              : !peer.getHost().equals(worker.getHost()) || cluster.getHostCount() == 1)) {
+        return peer;
+      }
+    }
+    return null;
+  }
+
+  private Worker takeNextPeer() {
+    Worker peer = backlogs.firstEntry().getKey();
+    backlogs.putLast(peer, getBacklog(peer));
+    return peer;
+  }
+
+  private void startWrite(Write write, WriteShuffleFile.Builder command) {
+    JobKey key = job.getLedger().getKey();
+    writes.put(ShuffleFiles.getId(key, write.file()), write);
+    write.sender().writeCount++;
+    write
+        .writer()
+        .sendMessage(
+            CoordinatorMessage.newBuilder()
+                .setWriteShuffleFile(command.setJob(key).setFile(write.file())));
+  }
+
+  private void endWrite(AttemptId id) {
+    requireNonNull(writes.remove(id)).sender().writeCount--;
+  }
+
+  private static long countStayingWorkers(TrackedFile file) {
+    return file.workers.stream().filter(worker -> !worker.isDecommissioning()).count();
+  }
+
+  private Backlog getBacklog(Worker worker) {
+    return requireNonNull(backlogs.get(worker));
+  }
+}

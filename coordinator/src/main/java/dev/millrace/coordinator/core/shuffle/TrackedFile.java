@@ -1,0 +1,37 @@
+package dev.millrace.coordinator.core.shuffle;
+
+import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Task;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.ShuffleFileInfo;
+import java.util.List;
+
+/** A shuffle file, and where its replicas are. Only its {@link ShuffleCatalog} changes those. */
+final class TrackedFile {
+  final AttemptId id;
+  final List<Task> maps;
+
+  /** Those that have the file, the first one to get it first. */
+  List<Worker> workers = List.of();
+
+  ShuffleFileInfo info;
+
+  /** Whether reducers know of it. The members of a merged file stay unlisted while it suffices. */
+  boolean isListed;
+
+  int failedReplicaCount;
+
+  TrackedFile(AttemptId id, ShuffleFileInfo info, List<Task> maps) {
+    this.id = id;
+    this.info = info;
+    this.maps = maps;
+  }
+
+  boolean isMerged() {
+    return info.getMergedMapsCount() > 0;
+  }
+
+  boolean isInStorage() {
+    return info.getStorageId() != 0;
+  }
+}

@@ -1,0 +1,60 @@
+package dev.millrace.protocol;
+
+import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.MapResult;
+import dev.millrace.protocol.message.ShuffleFileInfo;
+import java.util.HexFormat;
+
+/** The names and members of shuffle files. */
+public final class ShuffleFiles {
+  /** Starts the name of each replica in a job's attempt directory. */
+  public static final String STORAGE_NAME_PREFIX = "shuffle-";
+
+  private ShuffleFiles() {}
+
+  /** Returns a builder that has only the name {@code id}. */
+  public static ShuffleFileInfo.Builder newBuilder(AttemptId id) {
+    return ShuffleFileInfo.newBuilder()
+        .setTaskIndex(id.getTaskIndex())
+        .setEpoch(id.getEpoch())
+        .setNumber(id.getNumber());
+  }
+
+  public static AttemptId getId(JobKey job, ShuffleFileInfo file) {
+    return AttemptId.newBuilder()
+        .setJob(job)
+        .setTaskIndex(file.getTaskIndex())
+        .setEpoch(file.getEpoch())
+        .setNumber(file.getNumber())
+        .build();
+  }
+
+  public static int[] listMaps(ShuffleFileInfo file) {
+    int[] mapIndexes = new int[Math.max(1, file.getMergedMapsCount())];
+    mapIndexes[0] = file.getTaskIndex();
+    for (int index = 0; index < file.getMergedMapsCount(); index++) {
+      mapIndexes[index] = file.getMergedMaps(index);
+    }
+    return mapIndexes;
+  }
+
+  public static ShuffleFileInfo describeOutput(AttemptId attempt, MapResult result) {
+    return newBuilder(attempt)
+        .setLength(result.getStoredBytes())
+        .setFingerprint(MapFingerprint.computeTerm(attempt.getTaskIndex(), result.getDigest()))
+        .build();
+  }
+
+  /** Returns the file of a map's entry in an inventory. */
+  public static ShuffleFileInfo describeFile(AttemptEnded entry) {
+    return entry.hasShuffleFile()
+        ? entry.getShuffleFile()
+        : describeOutput(entry.getAttempt(), entry.getResult().getMap());
+  }
+
+  public static String formatStorageName(long storageId) {
+    return STORAGE_NAME_PREFIX + HexFormat.of().toHexDigits(storageId);
+  }
+}

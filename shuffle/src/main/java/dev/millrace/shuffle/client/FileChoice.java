@@ -1,0 +1,55 @@
+package dev.millrace.shuffle.client;
+
+import dev.millrace.protocol.message.ShuffleFileInfo;
+import dev.millrace.shuffle.client.LocationTable.ListedFile;
+import dev.millrace.shuffle.client.LocationTable.ListedSource;
+
+/** A reducer's decision to fetch one file from one source. Compared by identity. */
+final class FileChoice {
+  private static final long MAX_HEDGED_STORAGE_BYTES = 32 << 20;
+
+  final ListedFile file;
+  final ListedSource listedSource;
+  final SourceState source;
+
+  /** The replica that the source reads from storage, or 0 for a file of its own. */
+  final long storageId;
+
+  boolean isRequested;
+
+  FileChoice(ListedFile file, ListedSource listedSource, SourceState source, long storageId) {
+    this.file = file;
+    this.listedSource = listedSource;
+    this.source = source;
+    this.storageId = storageId;
+  }
+
+  /** Returns whether the location list still has this location. */
+  boolean isListed() {
+    return !listedSource.hasLeft
+        && (storageId == 0
+            ? file.sources.contains(listedSource)
+            : file.info.getStorageId() == storageId);
+  }
+
+  /** Returns whether it is in a request that needs no hedge. */
+  boolean isArriving() {
+    return isRequested && source.health == SourceState.Health.GOOD && isListed();
+  }
+
+  /** Lower is better. Storage ranks between a good source and a late one. */
+  int getCost() {
+    return source.getCost() + (storageId == 0 ? 0 : getStorageCost(file));
+  }
+
+  ShuffleFileInfo describeFile() {
+    return file.info.getStorageId() == storageId
+        ? file.info
+        : file.info.toBuilder().setStorageId(storageId).build();
+  }
+
+  /** A source must read the whole replica first, which for a large one only a failure justifies. */
+  static int getStorageCost(ListedFile file) {
+    return file.info.getLength() <= MAX_HEDGED_STORAGE_BYTES ? 1 : 3;
+  }
+}

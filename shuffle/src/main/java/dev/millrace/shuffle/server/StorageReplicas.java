@@ -1,0 +1,176 @@
+package dev.millrace.shuffle.server;
+
+import dev.millrace.protocol.ShuffleFiles;
+import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.ShuffleFileInfo;
+import dev.millrace.shuffle.disk.DaemonThreads;
+import dev.millrace.storage.IoErrors;
+import dev.millrace.storage.ObjectStore;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StorageOutput;
+import dev.millrace.storage.StoragePath;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one job's shuffle files to storage, and downloads such replicas for reducers, each once. A
+ * download is a cache of which the coordinator does not know. Thread-safe.
+ */
+public final class StorageReplicas {
+  /** Storage reports most outages sooner. A rerun is better than waiting for the others. */
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final int BUFFER_BYTES = 256 << 10;
+
+  // Separate, so that reducers never wait for the uploads of other files.
+  private static final Executor UPLOAD_THREADS = DaemonThreads.createPool("replica-upload-", 16);
+  private static final Executor DOWNLOAD_THREADS =
+      DaemonThreads.createPool("replica-download-", 16);
+
+  /** What the worker provides to a job. */
+  public interface Access {
+    /** Returns storage with the rights of the job's user. */
+    ObjectStore getStorage() throws IOException;
+
+    /** Returns a local directory that is deleted with the job. */
+    Path getLocalDirectory();
+  }
+
+  /** Storage has failed to deliver a replica. */
+  static final class ReplicaLostException extends IOException {
+    ReplicaLostException(String message) {
+      super(message);
+    }
+  }
+
+  private final DefineJob definition;
+  private final Access access;
+  private final Map<Long, CompletableFuture<Path>> downloads = new ConcurrentHashMap<>();
+
+  /** When a download last started or received bytes. */
+  private volatile long lastProgressNanos;
+
+  private volatile boolean closed;
+
+  StorageReplicas(DefineJob definition, Access access) {
+    this.definition = definition;
+    this.access = access;
+  }
+
+  /** Writes {@code source} to storage in the background. A failure leaves no file, if possible. */
+  CompletableFuture<Path> uploadFile(@Nullable Path source, ShuffleFileInfo file) {
+    return submitTransfer(
+        UPLOAD_THREADS,
+        () -> {
+          if (source == null) {
+            throw new IOException("the worker does not have the shuffle file");
+          }
+          ObjectStore storage = access.getStorage();
+          try (InputStream input = Files.newInputStream(source);
+              StorageOutput output = storage.createFile(getPath(file))) {
+            transferBytes(input, output, file, () -> {});
+            output.finish();
+            checkOpen(); // Flat keys would otherwise outlive the deleted attempt directory.
+          } catch (IOException e) {
+            storage.deleteRecursively(getPath(file));
+            throw e;
+          }
+          return source;
+        });
+  }
+
+  /** Starts to download a replica, unless that has been done. */
+  CompletableFuture<Path> downloadFile(ShuffleFileInfo file) {
+    return downloads.computeIfAbsent(
+        file.getStorageId(),
+        _ -> {
+          lastProgressNanos = System.nanoTime();
+          return submitTransfer(DOWNLOAD_THREADS, () -> writeLocalFile(file));
+        });
+  }
+
+  /** Fails the unfinished downloads if storage has delivered nothing for too long. */
+  void checkProgress() {
+    if (System.nanoTime() - lastProgressNanos > SILENCE_TIMEOUT.toNanos()) {
+      var failure =
+          new ReplicaLostException(
+              "storage has sent nothing for " + SILENCE_TIMEOUT.toSeconds() + " s");
+      downloads.values().forEach(download -> download.completeExceptionally(failure));
+    }
+  }
+
+  /** Makes the next request download the replica again. */
+  void discardDownload(ShuffleFileInfo file) {
+    downloads.remove(file.getStorageId());
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private Path writeLocalFile(ShuffleFileInfo file) throws IOException {
+    ObjectStore storage = access.getStorage();
+    Path target = Files.createTempFile(access.getLocalDirectory(), getPath(file).getName(), "");
+    try (OutputStream output = Files.newOutputStream(target);
+        InputStream input = storage.openFile(getPath(file), 0)) {
+      transferBytes(input, output, file, () -> lastProgressNanos = System.nanoTime());
+      return target;
+    } catch (IOException e) {
+      Files.deleteIfExists(target);
+      throw e instanceof StorageException || e instanceof EOFException
+          ? new ReplicaLostException(IoErrors.describeFailure(e))
+          : e;
+    }
+  }
+
+  private void transferBytes(
+      InputStream input, OutputStream output, ShuffleFileInfo file, Runnable progressListener)
+      throws IOException {
+    byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, file.getLength())];
+    for (long remaining = file.getLength(); remaining > 0; remaining -= buffer.length) {
+      checkOpen();
+      int count = (int) Math.min(remaining, buffer.length);
+      if (input.readNBytes(buffer, 0, count) < count) {
+        throw new EOFException("the shuffle file has fewer than " + file.getLength() + " bytes");
+      }
+      output.write(buffer, 0, count);
+      progressListener.run();
+    }
+  }
+
+  private CompletableFuture<Path> submitTransfer(Executor threads, Callable<Path> transfer) {
+    var result = new CompletableFuture<Path>();
+    threads.execute(
+        () -> {
+          try {
+            checkOpen();
+            result.complete(transfer.call());
+          } catch (Exception | LinkageError e) {
+            result.completeExceptionally(e);
+          }
+        });
+    return result;
+  }
+
+  private void checkOpen() throws IOException {
+    if (closed) {
+      throw new IOException("the job has ended");
+    }
+  }
+
+  private StoragePath getPath(ShuffleFileInfo file) {
+    return StoragePath.parse(definition.getAttemptDirectoryUri())
+        .resolve(ShuffleFiles.formatStorageName(file.getStorageId()));
+  }
+}
