@@ -10,6 +10,7 @@ import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.protocol.message.VerifyMode;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +59,17 @@ class FaultAttributionTest {
     JobStatus status = cluster.awaitEnd(job);
     assertThat(status.summary().failure()).endsWith("injected");
     assertThat(status.summary().elapsedMillis()).isLessThan(limitMillis);
+  }
+
+  @Test
+  void oneRefusalOfALongTaskDoesNotFailItsJob() {
+    cluster.addWorkers(3, 1);
+    ModelJob job = new ModelJob("job", 3, 0);
+    job.mapCpuMillis = 125_000;
+    job.request.setVerify(VerifyMode.VERIFY_OFF);
+    failAttempts(job, FailureCause.STORAGE_REFUSED, (index, _) -> index == 0);
+
+    cluster.runJob(job);
   }
 
   @Test

@@ -292,6 +292,7 @@ public final class RetryPolicy {
       return true;
     }
     TaskFailures failures = getTaskFailures(attempt);
+    int trialCount = task.getAvoidances().listEntries(Fault.TASK_FAILURE).size();
     int provenCount = 0;
     for (AvoidanceRecord.Entry failed : task.getAvoidances().listEntries(Fault.TASK_FAILURE)) {
       Worker worker = cluster.findWorker(failed.workerId());
@@ -303,7 +304,8 @@ public final class RetryPolicy {
     }
     // A repetition on one worker, as by a concurrent attempt, is no trial of another.
     return task.getAvoidances().countFaults(Fault.TASK_FAILURE, attempt.getWorker().getId()) == 1
-        && (provenCount >= proofCount || failures.totalMillis > Cluster.RESTART_TIMEOUT_MILLIS);
+        && (provenCount >= proofCount
+            || (trialCount >= proofCount && failures.totalMillis > Cluster.RESTART_TIMEOUT_MILLIS));
   }
 
   /** Returns 0 if no other workers are left, so that the job ends. */

@@ -202,8 +202,11 @@ public final class WorkerRanking {
 
   /** After so many lost attempts, workers are in a crash loop, perhaps under changing IDs. */
   private boolean isShortLived(Worker worker) {
+    boolean precedesResults =
+        job.getFirstResultMillis() != Long.MAX_VALUE
+            && worker.getRegistrationMillis() <= job.getFirstResultMillis();
     return task.getLostTrialCount() >= MAX_TRIAL_COUNT
-        && (!worker.isConnected() || cluster.isRecentlyRegistered(worker));
+        && (!worker.isConnected() || (cluster.isRecentlyRegistered(worker) && !precedesResults));
   }
 
   /** An outage of storage may affect all workers, so it says nothing about one. */
