@@ -52,12 +52,18 @@ class IcebergIT {
       assertThat(runJob(job, "lake.token=wrong-secret", output, "--input", days).stderr())
           .contains("Rejected Bearer ***")
           .doesNotContain("wrong-secret");
+      server.hidesNextCommit.set(true);
       runJob(job, token, output, "--input", days, "--partition-by=dt").requireSuccess();
 
-      server.hidesNextCommit.set(true);
       List<Object> append =
           List.of(
               "--append", "--job-id", UUID.randomUUID(), "--input", writeRows("2027-01-07,b,8"));
+      server.refusesCommits.set(true);
+      CommandResult unknown = runJob(job, token, output, append);
+      assertThat(unknown.exitCode()).isEqualTo(3);
+      assertThat(unknown.stderr()).contains("may have committed", "Read-only token");
+      server.refusesCommits.set(false);
+      assertThat(server.hidesNextCommit.getAndSet(true)).isFalse();
       runJob(job, token, output, append).requireSuccess();
       assertThat(server.hidesNextCommit).isFalse();
       assertThat(runJob(job, token, output, append).requireSuccess().stderr())

@@ -28,6 +28,9 @@ final class RestCatalogServer implements AutoCloseable {
   /** The next commit is applied, and answered with 503 and Retry-After. */
   final AtomicBoolean hidesNextCommit = new AtomicBoolean();
 
+  /** While it is set, each commit is answered with 403. */
+  final AtomicBoolean refusesCommits = new AtomicBoolean();
+
   final JdbcCatalog catalog = new JdbcCatalog(_ -> new LocalFileIO(), null, true);
   private final Server server = new Server(new InetSocketAddress("127.0.0.1", 0));
 
@@ -76,7 +79,13 @@ final class RestCatalogServer implements AutoCloseable {
     @Override
     protected void doPost(HttpServletRequest request, HttpServletResponse response)
         throws IOException {
-      if (!request.getRequestURI().contains("/tables/") || !hidesNextCommit.getAndSet(false)) {
+      boolean isCommit = request.getRequestURI().contains("/tables/");
+      if (isCommit && refusesCommits.get()) {
+        response.setStatus(403);
+        response.getWriter().print(formatError(403, "Read-only token"));
+        return;
+      }
+      if (!isCommit || !hidesNextCommit.getAndSet(false)) {
         super.doPost(request, response);
         return;
       }

@@ -14,13 +14,13 @@ import java.util.regex.Pattern;
  * so a job may set only the listed ones. A job that sets anything gets none of the cluster's
  * credentials, which it could otherwise direct to its own server.
  *
- * @param allowsJobDatabase whether a job may name an SQLite file, which is opened with the rights
- *     of this process
+ * @param sharesRights whether jobs have the rights of this process anyway. Otherwise a job cannot
+ *     name an SQLite file, and gets no configured credentials of a REST catalog.
  * @param unsealer decrypts a job's options
  */
 public record CatalogSettings(
     Map<String, String> clusterSettings,
-    boolean allowsJobDatabase,
+    boolean sharesRights,
     Function<ByteString, Map<String, String>> unsealer) {
   public static final String PREFIX = "catalog.";
   public static final String URI_KEY = "uri";
@@ -71,7 +71,7 @@ public record CatalogSettings(
     }
     own.forEach((key, value) -> checkJobSetting(PREFIX + name + "." + key, value));
     if (own.containsKey(URI_KEY)) {
-      if (own.get(URI_KEY).startsWith(SQLITE_PREFIX) && !allowsJobDatabase) {
+      if (own.get(URI_KEY).startsWith(SQLITE_PREFIX) && !sharesRights) {
         throw new IllegalArgumentException(
             "This cluster isolates users, so only its configuration may name a jdbc: catalog");
       }
@@ -82,7 +82,7 @@ public record CatalogSettings(
       throw new IllegalArgumentException(
           "The catalog %1$s is not defined; pass --catalog %1$s=URI".formatted(name));
     }
-    if (!own.isEmpty()) {
+    if (!own.isEmpty() || !(sharesRights || properties.get(URI_KEY).startsWith("jdbc:"))) {
       properties.keySet().retainAll(PUBLIC_KEYS);
       properties.putAll(own);
     }

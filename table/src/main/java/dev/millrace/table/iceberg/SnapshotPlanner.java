@@ -48,6 +48,9 @@ final class SnapshotPlanner {
   /** {@code isEmpty} is about the whole table, before pruning. */
   record Result(TableVersion version, InputManifest manifest, boolean isEmpty) {}
 
+  /** The plan lists a delete file once for each data file to which it applies. */
+  private static final int MAX_DELETE_COUNT = 1_000_000;
+
   private final Catalogs catalogs;
   private final TableUri uri;
   private final Map<String, Long> lengthsByLocation = new HashMap<>();
@@ -102,6 +105,7 @@ final class SnapshotPlanner {
   private Result planFiles(BaseTable table, RowPredicate predicate) throws IOException {
     Schema schema = table.schema();
     List<FileScanTask> tasks = new ArrayList<>();
+    long deleteCount = 0;
     try (var planned =
         table
             .newScan()
@@ -110,6 +114,12 @@ final class SnapshotPlanner {
       for (FileScanTask task : planned) {
         if (tasks.size() == InputManifest.MAX_FILE_COUNT) {
           throw InputManifest.createFileCountFailure();
+        }
+        deleteCount += task.deletes().size();
+        if (deleteCount > MAX_DELETE_COUNT) {
+          throw new StorageException(
+              "Table %s has more than %d pairs of a data file and a delete file; compact it"
+                  .formatted(uri, MAX_DELETE_COUNT));
         }
         tasks.add(task);
         addFile(task.file());

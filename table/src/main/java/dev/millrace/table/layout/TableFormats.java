@@ -83,7 +83,12 @@ public final class TableFormats {
     private final String table;
 
     TableException(String table) {
-      super(table + ". Only its metadata says which files are current; export it as plain files");
+      super(
+          table
+              + ". Only its metadata says which files are current; export it as plain files"
+              + (table.contains(" is a table of Iceberg,")
+                  ? ", or name it as iceberg:CATALOG.NAMESPACE.TABLE"
+                  : ""));
       this.table = table;
     }
   }

@@ -10,11 +10,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CatalogSettingsTest {
-  private static final CatalogSettings ISOLATED =
-      new CatalogSettings(
-          Map.of("catalog.lake.uri", "https://lake.test", "catalog.lake.credential", "id:cluster"),
-          false,
-          _ -> Map.of());
+  private static final Map<String, String> CLUSTER_SETTINGS =
+      Map.of("catalog.lake.uri", "https://lake.test", "catalog.lake.credential", "id:cluster");
 
   @ParameterizedTest
   @CsvSource({
@@ -28,20 +25,24 @@ class CatalogSettingsTest {
   })
   void refusesOptionsThatActWithTheCoordinatorsRights(String key, String value) {
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> resolveProperties(Map.of("catalog.lake." + key, value)))
+        .isThrownBy(() -> resolveProperties(Map.of("catalog.lake." + key, value), false))
         .withMessageNotContaining("secret");
   }
 
   @Test
-  void withholdsTheClustersCredentialsFromAJobThatSetsAnOption() {
-    assertThat(resolveProperties(Map.of())).containsEntry("credential", "id:cluster");
-    assertThat(resolveProperties(Map.of("catalog.lake.oauth2-server-uri", "https://other.test")))
+  void withholdsTheClustersCredentialsFromAJobThatIsIsolatedOrSetsAnOption() {
+    assertThat(resolveProperties(Map.of(), true)).containsEntry("credential", "id:cluster");
+    assertThat(resolveProperties(Map.of(), false)).containsOnlyKeys("uri");
+    assertThat(
+            resolveProperties(Map.of("catalog.lake.oauth2-server-uri", "https://other.test"), true))
         .containsOnlyKeys("uri", "oauth2-server-uri");
-    assertThat(resolveProperties(Map.of("catalog.lake.uri", "https://other.test")))
+    assertThat(resolveProperties(Map.of("catalog.lake.uri", "https://other.test"), true))
         .containsOnlyKeys("uri");
   }
 
-  private static Map<String, String> resolveProperties(Map<String, String> jobSettings) {
-    return ISOLATED.resolveProperties("lake", jobSettings, ByteString.EMPTY);
+  private static Map<String, String> resolveProperties(
+      Map<String, String> jobSettings, boolean sharesRights) {
+    return new CatalogSettings(CLUSTER_SETTINGS, sharesRights, _ -> Map.of())
+        .resolveProperties("lake", jobSettings, ByteString.EMPTY);
   }
 }

@@ -215,6 +215,9 @@ class CommitSimulationTest {
     }
 
     private int countSnapshots(String summaryKey) {
+      if (!lake.catalog.tableExists(TestLake.TABLE)) {
+        return 0;
+      }
       return (int)
           StreamSupport.stream(lake.loadTable().snapshots().spliterator(), false)
               .filter(snapshot -> snapshot.summary().containsKey(summaryKey))

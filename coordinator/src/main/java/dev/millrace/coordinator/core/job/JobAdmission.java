@@ -29,6 +29,7 @@ import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.table.OutputCommitter.OtherOutput;
 import dev.millrace.table.StorageResult;
+import dev.millrace.table.catalog.TableUri;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -309,7 +310,13 @@ public final class JobAdmission {
           throw createReservedError(request.getOutputUri(), jobId);
       case StorageResult.OutputExists() ->
           throw new RequestRejectedException(
-              RejectionReason.CONFLICT, "Output " + request.getOutputUri() + " already exists");
+              RejectionReason.CONFLICT,
+              "Output "
+                  + request.getOutputUri()
+                  + " already exists"
+                  + (TableUri.isTable(request.getOutputUri())
+                      ? "; pass --append, --overwrite=partitions, --overwrite-where or --overwrite=all"
+                      : ""));
       case StorageResult.Unavailable(String message) ->
           throw new RequestRejectedException(
               RejectionReason.UNAVAILABLE, "Storage is unavailable: " + message);
@@ -453,6 +460,7 @@ public final class JobAdmission {
     for (JobLedger job : state.getActiveJobs()) {
       outputs.add(describeOutput(job.getId(), job.getPlan(), job.getPlan().getStagingUri()));
     }
+    outputs.removeIf(output -> TableUri.isTable(output.outputUri()));
     return outputs;
   }
 
