@@ -1,6 +1,7 @@
 package dev.millrace.format.filter;
 
 import java.math.BigDecimal;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,7 @@ public record ColumnType(Kind kind, @Nullable Units units) {
    * @param size the number, or the seconds since the epoch, for which 1 is stored
    * @param values returns the stored integers of the current batch, by row
    */
-  public record Units(BigDecimal size, Supplier<long[]> values) {}
+  public record Units(BigDecimal size, Supplier<long[]> values, BooleanSupplier hasNulls) {}
 
   public static ColumnType of(Kind kind) {
     return new ColumnType(kind, null);

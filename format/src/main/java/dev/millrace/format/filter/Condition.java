@@ -24,16 +24,16 @@ public abstract class Condition {
   public abstract Coverage findCoverage(Function<BatchColumn, ColumnBounds> statistics);
 
   /**
-   * Moves those of the first {@code count} {@code rows} for which this is true to the front, and
-   * returns their number. It may throw for any invalid value.
+   * Takes 64 rows from {@code firstRow} as the bits of {@code rows}, and returns those for which
+   * this is true. It may throw for any invalid value.
    */
-  int retainRows(int[] rows, int count) {
-    int retainedCount = 0;
-    for (int index = 0; index < count; index++) {
-      rows[retainedCount] = rows[index];
-      retainedCount += test(rows[index]) ? 1 : 0;
+  long retainRows(int firstRow, long rows) {
+    for (long rest = rows; rest != 0; rest &= rest - 1) {
+      if (!test(firstRow + Long.numberOfTrailingZeros(rest))) {
+        rows ^= Long.lowestOneBit(rest);
+      }
     }
-    return retainedCount;
+    return rows;
   }
 
   static Condition createConstant(boolean value) {
@@ -69,14 +69,13 @@ public abstract class Condition {
     }
 
     @Override
-    int retainRows(int[] rows, int count) {
-      if (!isConjunction) {
-        return super.retainRows(rows, count);
+    long retainRows(int firstRow, long rows) {
+      long openRows = rows;
+      for (int index = 0; index < operands.length && openRows != 0; index++) {
+        long trueRows = operands[index].retainRows(firstRow, openRows);
+        openRows = isConjunction ? trueRows : openRows & ~trueRows;
       }
-      for (Condition operand : operands) {
-        count = operand.retainRows(rows, count);
-      }
-      return count;
+      return isConjunction ? openRows : rows & ~openRows;
     }
 
     @Override

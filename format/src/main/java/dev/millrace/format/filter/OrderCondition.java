@@ -67,22 +67,23 @@ final class OrderCondition<T extends Comparable<? super T>> extends LeafConditio
   }
 
   @Override
-  int retainRows(int[] rows, int count) {
-    if (units == null || !operator.isOrdering() || minUnits > maxUnits) {
-      return super.retainRows(rows, count);
+  long retainRows(int firstRow, long rows) {
+    if (units == null
+        || !operator.isOrdering()
+        || minUnits > maxUnits
+        || units.hasNulls().getAsBoolean()) {
+      return super.retainRows(firstRow, rows);
     }
     long[] values = units.values().get();
-    BatchColumn leaf = column.getLeaf(); // A stored leaf is null wherever its record is.
     long min = minUnits;
     long width = maxUnits - min;
-    int retainedCount = 0;
-    for (int index = 0; index < count; index++) {
-      int row = rows[index];
-      rows[retainedCount] = row;
-      retainedCount +=
-          Long.compareUnsigned(values[row] - min, width) <= 0 && !leaf.isNull(row) ? 1 : 0;
+    long matches = 0;
+    for (int row = firstRow + Long.SIZE - 1 - Long.numberOfLeadingZeros(rows);
+        row >= firstRow;
+        row--) {
+      matches = 2 * matches + (Long.compareUnsigned(values[row] - min, width) <= 0 ? 1 : 0);
     }
-    return retainedCount;
+    return rows & matches;
   }
 
   @Override

@@ -15,7 +15,6 @@ public final class RowMask {
   private final BitSet selected = new BitSet();
   private final BitSet failed = new BitSet();
   private final Map<Integer, String> messagesByRow = new HashMap<>();
-  private int[] batchRows = {};
 
   /** Returns the selected rows, which the caller may change. */
   public BitSet getRows() {
@@ -24,24 +23,25 @@ public final class RowMask {
 
   /** Evaluates a batch of decoded columns, whose first row has the index {@code firstRow} here. */
   public void selectVectors(Condition condition, int firstRow, int rowCount) {
-    if (batchRows.length < rowCount) {
-      batchRows = new int[rowCount];
+    for (int start = 0; start < rowCount; start += Long.SIZE) {
+      int count = Math.min(Long.SIZE, rowCount - start);
+      try {
+        selectRuns(firstRow + start, condition.retainRows(start, -1L >>> (Long.SIZE - count)));
+      } catch (IllegalArgumentException _) {
+        for (int row = start; row < start + count; row++) {
+          selectRow(condition, row, firstRow + row);
+        }
+      }
     }
-    for (int row = 0; row < rowCount; row++) {
-      batchRows[row] = row;
-    }
-    try {
-      int count = condition.retainRows(batchRows, rowCount);
-      if (count == rowCount) {
-        selected.set(firstRow, firstRow + rowCount);
-      }
-      for (int index = 0; index < count && count < rowCount; index++) {
-        selected.set(firstRow + batchRows[index]);
-      }
-    } catch (IllegalArgumentException _) {
-      for (int row = 0; row < rowCount; row++) {
-        selectRow(condition, row, firstRow + row);
-      }
+  }
+
+  private void selectRuns(int firstRow, long rows) {
+    while (rows != 0) {
+      long carried = rows + Long.lowestOneBit(rows); // Clears the lowest run, and sets its end.
+      selected.set(
+          firstRow + Long.numberOfTrailingZeros(rows),
+          firstRow + Long.numberOfTrailingZeros(carried));
+      rows &= carried;
     }
   }
 

@@ -29,6 +29,9 @@ final class ChunkReader {
   /** {@link #readHeader} skips data pages while their values fit into this count, and lowers it. */
   long skippableValueCount;
 
+  /** Present if the predicate and the job both read this column. */
+  @Nullable SharedPages sharedPages;
+
   private final PinnedFile file;
   private final PageDecompressor decompressor;
   private final boolean readsAhead;
@@ -137,6 +140,12 @@ final class ChunkReader {
     int storedLength = header.getCompressed_page_size();
     int length = header.getUncompressed_page_size();
     fillWindow(storedLength);
+    long offset = unread.offset() - (limit - position);
+    byte[] shared = sharedPages == null ? null : sharedPages.takePage(offset);
+    if (shared != null) {
+      position += storedLength;
+      return shared;
+    }
     if (header.isSetCrc()) {
       checksum.reset();
       checksum.update(window, position, storedLength);
@@ -160,6 +169,9 @@ final class ChunkReader {
         ByteBuffer.wrap(window, position + levelBytes, storedLength - levelBytes),
         ByteBuffer.wrap(page, levelBytes, length - levelBytes));
     position += storedLength;
+    if (sharedPages != null) {
+      sharedPages.offerPage(offset, page, length);
+    }
     return page;
   }
 

@@ -115,7 +115,7 @@ final class ColumnCursor implements Closeable {
     long nextRow = firstRow + rowCount;
     firstRow = findNeededRow(group, nextRow);
     if (firstRow < 0) {
-      firstRow = group.getRowCount();
+      return false;
     }
     rowCount = (int) Math.min(ParquetReader.BATCH_ROW_COUNT, group.getRowCount() - firstRow);
     int leafIndex = 0;
@@ -125,7 +125,7 @@ final class ColumnCursor implements Closeable {
         if (nextRow == 0) {
           startChunk(leaf, group.getChunk(leaf.leaf));
         }
-        skipRows(leaf, firstRow - nextRow, firstRow == group.getRowCount());
+        skipRows(leaf, firstRow - nextRow);
         if (rowCount == 0) {
           leaf.checkChunkEnd();
         } else {
@@ -148,10 +148,10 @@ final class ColumnCursor implements Closeable {
   }
 
   /** Outside lists, a page's header gives its rows, so a whole page is skipped without decoding. */
-  private static void skipRows(LeafReader leaf, long count, boolean endsChunk) throws IOException {
+  private static void skipRows(LeafReader leaf, long count) throws IOException {
     ChunkReader chunk = leaf.getChunkReader();
     while (count > 0) {
-      long skippableCount = leaf.leaf.repetitionLevel == 0 ? count - (endsChunk ? 1 : 0) : 0;
+      long skippableCount = leaf.leaf.repetitionLevel == 0 ? count : 0;
       chunk.skippableValueCount = skippableCount;
       int availableCount = Math.min(ParquetReader.BATCH_ROW_COUNT, leaf.getAvailableRowCount());
       count -= skippableCount - chunk.skippableValueCount;
@@ -168,6 +168,7 @@ final class ColumnCursor implements Closeable {
     InvalidParquetException.check(
         chunk.getMeta_data().getType() == leaf.leaf.element.getType(),
         "its type differs from the schema's");
+    leaf.discardChunk();
     leaf.getChunkReader()
         .startChunk(
             Footer.findRange(chunk, file.input.length()),

@@ -91,6 +91,16 @@ final class LeafReader {
     return Math.max(1, rowCount);
   }
 
+  /** Forgets the unread rows of a chunk, before the next starts. */
+  void discardChunk() {
+    pages.discardChunk();
+    lookaheadStart = lookaheadEnd;
+  }
+
+  boolean hasNulls() {
+    return hasNulls;
+  }
+
   void checkChunkEnd() throws IOException {
     InvalidParquetException.check(!pages.findEntries(), "it has more rows than its row group");
   }

@@ -91,6 +91,11 @@ final class PageSequence {
     return (bits & Bytes.HIGH_BITS) == 0;
   }
 
+  void discardChunk() {
+    remainingCount = 0;
+    dictionarySize = 0;
+  }
+
   /** Moves to a page with entries unless this is one. Returns false at the end of the chunk. */
   boolean findEntries() throws IOException {
     while (remainingCount == 0) {

@@ -132,7 +132,7 @@ public final class ParquetReader implements RangeSource<RowBatch> {
   private ColumnCursor openCursor() throws IOException {
     try {
       if (binder.file.hasRows() && !selection.filter.selectsAllRows()) {
-        selection.applyPredicate(bufferBytes);
+        selection.applyPredicate(binder, bufferBytes);
       }
       if (!listDeleteFiles().isEmpty()) {
         new TableDeletes(storage, binder.file, requireNonNull(range.file().tableFile()), selection)

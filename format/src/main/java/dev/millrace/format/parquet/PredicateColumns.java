@@ -66,6 +66,7 @@ final class PredicateColumns {
   private static ColumnType describeIntegers(
       Kind kind, @Nullable BigDecimal unit, LeafReader reader) {
     return new ColumnType(
-        kind, unit == null ? null : new ColumnType.Units(unit, () -> reader.values));
+        kind,
+        unit == null ? null : new ColumnType.Units(unit, () -> reader.values, reader::hasNulls));
   }
 }

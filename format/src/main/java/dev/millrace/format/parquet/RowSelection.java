@@ -59,9 +59,10 @@ final class RowSelection {
   }
 
   /** Decodes the predicate's columns only where their statistics leave the result open. */
-  void applyPredicate(int bufferBytes) throws IOException {
+  void applyPredicate(ColumnBinder jobBinder, int bufferBytes) throws IOException {
     var binder = ColumnBinder.forPredicate(file);
     Condition condition = binder.bindPredicate(filter);
+    var sharedPages = new SharedPages(binder.getReaders(), jobBinder.getReaders());
     var statistics = new ColumnStatistics(binder);
     Map<Group, BitSet> openRows = new IdentityHashMap<>();
     long prunedCount = 0;
@@ -84,6 +85,7 @@ final class RowSelection {
             .selectVectors(condition, (int) cursor.getFirstRow(), cursor.getRowCount());
       }
     }
+    sharedPages.finishOffers();
     long rowCount = groups.stream().mapToLong(Group::getRowCount).sum();
     filter.addCount(FilterCount.PRUNED_ROWS, prunedCount);
     filter.addCount(FilterCount.FILTERED_ROWS, rowCount - prunedCount - countRows());

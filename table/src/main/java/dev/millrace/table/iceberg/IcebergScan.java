@@ -70,7 +70,7 @@ public record IcebergScan(
               request.getProgram().getSettingsMap(),
               request.getSealedCatalogOptions());
       SnapshotPlanner.Result table =
-          new SnapshotPlanner(access, TableUri.parse(uri))
+          new SnapshotPlanner(access, TableUri.parse(uri), uris.size() == 1)
               .planFiles(versionsByUri.get(uri), predicate);
       if (table.isEmpty() && !allowEmpty) {
         throw new StorageException(

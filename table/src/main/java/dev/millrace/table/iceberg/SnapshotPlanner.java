@@ -12,6 +12,7 @@ import dev.millrace.storage.TableFile;
 import dev.millrace.table.catalog.TableUri;
 import dev.millrace.table.manifest.InputManifest;
 import dev.millrace.table.predicate.RowPredicate;
+import dev.millrace.table.predicate.SchemaCheck;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -57,7 +58,11 @@ final class SnapshotPlanner {
   private final Map<String, InputFile> filesByLocation = new ConcurrentHashMap<>();
   private final Map<StoragePath, List<LocatedStatus.Block>> blocks = new ConcurrentHashMap<>();
 
-  SnapshotPlanner(Catalogs catalogs, TableUri uri) {
+  /** Whether the predicate may name only columns of this table. */
+  private final boolean isWholeInput;
+
+  SnapshotPlanner(Catalogs catalogs, TableUri uri, boolean isWholeInput) {
+    this.isWholeInput = isWholeInput;
     this.catalogs = catalogs;
     this.uri = uri;
   }
@@ -136,6 +141,9 @@ final class SnapshotPlanner {
     List<TableField> fields =
         convertFields(
             schema.asStruct(), mapping == null ? null : NameMappingParser.fromJson(mapping));
+    if (isWholeInput) {
+      SchemaCheck.checkPredicate(predicate, uri.toString(), fields);
+    }
     List<InputFile> files = tasks.stream().map(task -> convertTask(task, schema, fields)).toList();
     Map<String, String> summary =
         table.currentSnapshot() == null

@@ -24,23 +24,32 @@ public sealed interface RowPredicate {
   }
 
   /** Returns the leaves from left to right. */
-  default Stream<Leaf> streamLeaves() {
-    return switch (this) {
-      case And and -> and.operands().stream().flatMap(RowPredicate::streamLeaves);
-      case Or or -> or.operands().stream().flatMap(RowPredicate::streamLeaves);
-      case Leaf leaf -> Stream.of(leaf);
-    };
-  }
+  Stream<Leaf> streamLeaves();
 
   /** True if it has no operands. */
-  record And(List<RowPredicate> operands) implements RowPredicate {}
+  record And(List<RowPredicate> operands) implements RowPredicate {
+    @Override
+    public Stream<Leaf> streamLeaves() {
+      return operands.stream().flatMap(RowPredicate::streamLeaves);
+    }
+  }
 
   /** False if it has no operands. */
-  record Or(List<RowPredicate> operands) implements RowPredicate {}
+  record Or(List<RowPredicate> operands) implements RowPredicate {
+    @Override
+    public Stream<Leaf> streamLeaves() {
+      return operands.stream().flatMap(RowPredicate::streamLeaves);
+    }
+  }
 
   /** A condition on one column. */
   sealed interface Leaf extends RowPredicate {
     ColumnPath column();
+
+    @Override
+    default Stream<Leaf> streamLeaves() {
+      return Stream.of(this);
+    }
 
     default List<Literal> literals() {
       return this instanceof Comparison comparison ? List.of(comparison.literal()) : List.of();
