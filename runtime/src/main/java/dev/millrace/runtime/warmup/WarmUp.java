@@ -14,9 +14,9 @@ import dev.millrace.runtime.task.TaskDefinition;
 import dev.millrace.runtime.task.TaskResources;
 import dev.millrace.shuffle.memory.TaskMemory;
 import dev.millrace.shuffle.merge.SegmentStore;
-import dev.millrace.shuffle.segment.LocalShuffleFile;
 import dev.millrace.shuffle.segment.PartitionRange;
 import dev.millrace.shuffle.segment.SegmentEncoding;
+import dev.millrace.shuffle.segment.ShuffleFile;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.LocalTrees;
@@ -155,7 +155,7 @@ public final class WarmUp {
   }
 
   private void moveSegments(SegmentStore segments) throws IOException {
-    try (LocalShuffleFile output = LocalShuffleFile.open(getMapOutputPath())) {
+    try (ShuffleFile output = ShuffleFile.open(getMapOutputPath())) {
       output.deliverSegments(new PartitionRange(0, output.getPartitionCount()), segments);
     }
     Files.delete(getMapOutputPath());

@@ -15,14 +15,11 @@ import dev.millrace.runtime.task.TaskFixture.MapOutput;
 import dev.millrace.runtime.task.TaskResult.MapSummary;
 import dev.millrace.runtime.task.TaskResult.ReduceSummary;
 import dev.millrace.shuffle.merge.OutputMerger;
-import dev.millrace.shuffle.merge.SegmentStore;
 import dev.millrace.shuffle.segment.CorruptSegmentException;
-import dev.millrace.shuffle.segment.LocalShuffleFile;
 import dev.millrace.shuffle.segment.PartitionRange;
 import dev.millrace.shuffle.segment.SegmentCompression;
 import dev.millrace.shuffle.segment.SegmentEncoding;
 import dev.millrace.shuffle.segment.ShuffleFile;
-import dev.millrace.shuffle.segment.ShuffleMembers;
 import dev.millrace.shuffle.segment.ShuffleTotals;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
@@ -154,38 +151,21 @@ class SegmentIntegrityTest {
   }
 
   @Test
-  void readsAReplicaWithAtMostTwoRequestsAndRejectsAStaleOne() throws IOException {
-    worker.partitionCount = 3;
-    ScriptedProgram program = createProgram(400, "first");
-    MapOutput output = worker.runMap(program, 0);
+  void headerListsTheMapAndRejectsSegmentsOfAnotherVersion() throws IOException {
+    MapOutput output = worker.runMap(createProgram(400, "first"), 0);
     byte[] content = Files.readAllBytes(output.file());
-    byte[] stale = Files.readAllBytes(worker.runMap(createProgram(400, "other"), 0).file());
-    int dataOffset = (int) ShuffleFile.getDataOffset(1, 3);
-    var range = new PartitionRange(1, 2);
+    byte[] stale = worker.runMap(createProgram(400, "other"), 0).readSegment(0);
+    try (ShuffleFile file = ShuffleFile.open(output.file())) {
+      assertThat(file.getMembers().mapIndexes()).containsExactly(0);
+      assertThat(file.getMembers().digests()).containsExactly(output.summary().digest());
+    }
 
-    for (int prefixBytes : new int[] {dataOffset, content.length}) {
-      List<Long> offsets = new ArrayList<>();
-      ShuffleFile.RangeSource source =
-          (offset, length) -> {
-            offsets.add(offset);
-            return new ByteArrayInputStream(content, (int) offset, (int) length);
-          };
-      try (SegmentStore segments = worker.createStore(range, 1)) {
-        ShuffleFile file = ShuffleFile.open("replica", source, content.length, prefixBytes);
-        assertThat(file.getMembers()).isEqualTo(ShuffleMembers.ofMap(0, output.summary().digest()));
-        assertThat(file.deliverSegments(range, segments)).isTrue();
-        assertThat(offsets).hasSize(prefixBytes == dataOffset ? 2 : 1);
-      }
-    }
-    ShuffleFile.RangeSource replacedSource =
-        (offset, length) ->
-            new ByteArrayInputStream(offset == 0 ? content : stale, (int) offset, (int) length);
-    try (SegmentStore segments = worker.createStore(range, 1)) {
-      ShuffleFile file = ShuffleFile.open("replica", replacedSource, content.length, dataOffset);
-      assertThatThrownBy(() -> file.deliverSegments(range, segments))
-          .isInstanceOf(CorruptSegmentException.class)
-          .hasMessageContaining("another version");
-    }
+    System.arraycopy(stale, 0, content, content.length - stale.length, stale.length);
+    Files.write(output.file(), content);
+
+    assertThatThrownBy(() -> verifyFile(output.file()))
+        .isInstanceOf(CorruptSegmentException.class)
+        .hasMessageContaining("other maps than its header lists");
   }
 
   @ParameterizedTest
@@ -357,7 +337,7 @@ class SegmentIntegrityTest {
   }
 
   private void verifyFile(Path file) throws IOException {
-    try (LocalShuffleFile output = LocalShuffleFile.open(file)) {
+    try (ShuffleFile output = ShuffleFile.open(file)) {
       output.verifySegments(
           new PartitionRange(0, worker.partitionCount), worker.encoding, (_, digest) -> digest);
     }

@@ -129,15 +129,7 @@ class ShuffleModelTest {
       var range = new PartitionRange(first, 1 + random.nextInt(worker.partitionCount - first));
       try (SegmentStore segments = worker.createStore(range, mapCount)) {
         for (OutputMerger.Input file : files) {
-          // A reducer may already hold some members of an unfolded file, singly.
-          int[] mapIndexes = file.mapIndexes();
-          int heldCount =
-              program.sumWidth == 0 ? random.nextInt(2) * random.nextInt(mapIndexes.length + 1) : 0;
-          for (int index = 0; index < heldCount; index++) {
-            TaskFixture.deliverSegments(segments, range, outputs.get(mapIndexes[index]).file());
-          }
-          assertThat(TaskFixture.deliverSegments(segments, range, file.file()))
-              .isEqualTo(heldCount < mapIndexes.length);
+          assertThat(TaskFixture.deliverSegments(segments, range, file.file())).isTrue();
         }
         for (; first < range.getEnd(); first++) {
           consumed =

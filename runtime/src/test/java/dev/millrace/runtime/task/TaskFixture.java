@@ -6,10 +6,10 @@ import dev.millrace.runtime.task.TaskResult.MapSummary;
 import dev.millrace.runtime.task.TaskResult.ReduceSummary;
 import dev.millrace.shuffle.memory.TaskMemory;
 import dev.millrace.shuffle.merge.SegmentStore;
-import dev.millrace.shuffle.segment.LocalShuffleFile;
 import dev.millrace.shuffle.segment.PartitionRange;
 import dev.millrace.shuffle.segment.SegmentCompression;
 import dev.millrace.shuffle.segment.SegmentEncoding;
+import dev.millrace.shuffle.segment.ShuffleFile;
 import dev.millrace.storage.FileSystem;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.routing.RoutingStorage;
@@ -83,9 +83,9 @@ final class TaskFixture {
   }
 
   static byte[] readSegment(Path file, int partition) throws IOException {
-    try (LocalShuffleFile output = LocalShuffleFile.open(file);
+    try (ShuffleFile output = ShuffleFile.open(file);
         InputStream input = Files.newInputStream(file)) {
-      LocalShuffleFile.SegmentRange range = output.locateSegment(partition);
+      ShuffleFile.SegmentRange range = output.locateSegment(partition);
       input.skipNBytes(range.offset());
       return input.readNBytes((int) range.length());
     }
@@ -103,7 +103,7 @@ final class TaskFixture {
 
   static boolean deliverSegments(SegmentStore segments, PartitionRange range, Path file)
       throws IOException {
-    try (LocalShuffleFile output = LocalShuffleFile.open(file)) {
+    try (ShuffleFile output = ShuffleFile.open(file)) {
       return output.deliverSegments(range, segments);
     }
   }

@@ -122,7 +122,7 @@ public final class RunStore implements AutoCloseable {
     try (var codec = new SegmentCodec(SegmentEncoding.LOOPBACK)) {
       var writer = new RecordWriter(codec, groupOutput::write, SegmentIdentity.SPILL);
       producer.accept(writer);
-      SegmentSummary summary = writer.finishSegment(0, groupOutput::size);
+      SegmentSummary summary = writer.finishSpill(groupOutput::size);
       groupOutput.writeBytes(new byte[TaskMemory.PADDING_BYTES]);
       addMemoryRun(MemoryRun.ofArray(SegmentIdentity.SPILL, summary, groupOutput.toByteArray()));
     }

@@ -10,15 +10,12 @@ import dev.millrace.shuffle.segment.CorruptSegmentException;
 import dev.millrace.shuffle.segment.FingerprintFunction;
 import dev.millrace.shuffle.segment.PageOutput;
 import dev.millrace.shuffle.segment.PartitionRange;
-import dev.millrace.shuffle.segment.RecordCursor;
-import dev.millrace.shuffle.segment.RecordWriter;
 import dev.millrace.shuffle.segment.SegmentCodec;
 import dev.millrace.shuffle.segment.SegmentCompression;
 import dev.millrace.shuffle.segment.SegmentEncoding;
 import dev.millrace.shuffle.segment.SegmentIdentity;
 import dev.millrace.shuffle.segment.SegmentSink;
 import dev.millrace.shuffle.segment.SegmentSummary;
-import dev.millrace.shuffle.segment.ShuffleMembers;
 import dev.millrace.shuffle.segment.ShuffleTotals;
 import dev.millrace.storage.ObjectStore;
 import dev.millrace.storage.StoragePath;
@@ -38,7 +35,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.commons.io.IOUtils;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Receives, verifies and keeps the segments of a range of partitions, in each of which each map
@@ -116,23 +112,6 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
   @Override
   public boolean acceptSegments(
       int[] mapIndexes, int firstPartition, long[] lengths, InputStream input) throws IOException {
-    return acceptOutput(mapIndexes, null, firstPartition, lengths, input);
-  }
-
-  @Override
-  public boolean acceptMembers(
-      ShuffleMembers members, int firstPartition, long[] lengths, InputStream input)
-      throws IOException {
-    return acceptOutput(members.mapIndexes(), members, firstPartition, lengths, input);
-  }
-
-  private boolean acceptOutput(
-      int[] mapIndexes,
-      @Nullable ShuffleMembers members,
-      int firstPartition,
-      long[] lengths,
-      InputStream input)
-      throws IOException {
     for (int mapIndex : mapIndexes) {
       Objects.checkIndex(mapIndex, mapCount);
     }
@@ -140,24 +119,9 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     List<SortedRun> received = new ArrayList<>(lengths.length);
     try {
       receiveSegments(SegmentIdentity.ofMaps(mapIndexes, firstPartition), lengths, input, received);
-      if (members != null) {
-        for (SortedRun run : received) {
-          members.checkVersions(run.identity(), run.summary(), fingerprint);
-        }
-      }
-      while (!tryAcceptRuns(mapIndexes, lengths, received)) {
+      if (!tryAcceptRuns(mapIndexes, lengths, received)) {
         checkRunning();
-        if (members == null || members.isFolded()) {
-          return false;
-        }
-        members = selectMissingMaps(members);
-        mapIndexes = members.mapIndexes();
-        if (mapIndexes.length == 0) {
-          return false;
-        }
-        for (int index = 0; index < received.size(); index++) {
-          runs.discardRun(received.set(index, extractMembers(received.get(index), members)));
-        }
+        return false;
       }
       received.clear();
       runs.addFullBatch();
@@ -377,38 +341,6 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
           BlockReader.copySegment(codec, identity, input, length, output::write);
       output.finish();
       return new FileRun(scratch, path, identity, summary);
-    }
-  }
-
-  private synchronized ShuffleMembers selectMissingMaps(ShuffleMembers members) {
-    return members.selectMaps(mapIndex -> !acceptedMaps.get(mapIndex));
-  }
-
-  /** Writes the segment that {@code members}, a subset of the maps of {@code run}, would have. */
-  private SortedRun extractMembers(SortedRun run, ShuffleMembers members) {
-    var selectedMaps = new BitSet(mapCount);
-    Arrays.stream(members.mapIndexes()).forEach(selectedMaps::set);
-    SegmentIdentity identity = members.getIdentity(run.identity().partition());
-    Path path = scratch.allocateSpillPath();
-    try (var codec = new SegmentCodec(encoding.forSpills());
-        var output = ScratchOutput.createFile(scratch, path, memory)) {
-      var writer = new RecordWriter(codec, output::write, identity);
-      for (var cursor = new RecordCursor(run.openReader(codec)); cursor.nextKey(); ) {
-        if (selectedMaps.get(cursor.getSourceIndex())) {
-          writer.writeKey(
-              cursor.getKeyBytes(),
-              cursor.getKeyOffset(),
-              cursor.getKeyLength(),
-              cursor.getSourceIndex());
-          writer.writeValues(cursor);
-        } else {
-          while (cursor.nextValue()) {}
-        }
-      }
-      long digest = members.computeSegmentDigest(fingerprint);
-      return new FileRun(scratch, path, identity, writer.finishSegment(digest, output::finish));
-    } catch (IOException e) {
-      throw TaskFailure.forDiskError(e);
     }
   }
 

@@ -129,8 +129,7 @@ public final class SpillSet implements AutoCloseable {
       var writer = new RecordWriter(codec, output::write, SegmentIdentity.SPILL);
       producer.accept(writer);
       runs.add(
-          new FileRun(
-              scratch, path, SegmentIdentity.SPILL, writer.finishSegment(0, output::finish)));
+          new FileRun(scratch, path, SegmentIdentity.SPILL, writer.finishSpill(output::finish)));
     }
   }
 

@@ -95,19 +95,14 @@ public final class RecordWriter {
     }
   }
 
-  /** Ends the only segment of a task's own file. {@code finishOutput} then returns its length. */
-  public SegmentSummary finishSegment(long digest, LongSupplier finishOutput) {
-    byte[] lastBlock = endSegment(0).sealBlock(digest);
+  /** Ends the only segment of a spill. {@code finishOutput} then returns its length. */
+  public SegmentSummary finishSpill(LongSupplier finishOutput) {
+    byte[] lastBlock = endSegment(0).sealBlock(0);
     output.writeBytes(lastBlock, 0, lastBlock.length);
     int decodedLength =
         codec.getCompression() == SegmentCompression.NONE ? 0 : SegmentCodec.BLOCK_BYTES;
     return new SegmentSummary(
-        finishOutput.getAsLong(),
-        recordCount,
-        digest,
-        ShuffleTotals.ZERO,
-        maxKeyLength,
-        decodedLength);
+        finishOutput.getAsLong(), recordCount, 0, ShuffleTotals.ZERO, maxKeyLength, decodedLength);
   }
 
   /** Compares a key with the segment's latest one. The result is positive if there is none. */

@@ -4,10 +4,12 @@ import dev.millrace.shuffle.memory.TaskMemory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
-/** Reads all segments of a {@link LocalShuffleFile} in partition order. */
+/** Reads all segments of a {@link ShuffleFile} in partition order. */
 public final class SegmentScanner implements Closeable {
   /** Bounds the buffer, the index window and a reader's two blocks, whatever the file. */
   public static final int MAX_MEMORY_BYTES = 200 << 10;
@@ -17,7 +19,7 @@ public final class SegmentScanner implements Closeable {
   private static final int BUFFERED_SEGMENT_COUNT = 32;
   private static final int WINDOW_SEGMENT_COUNT = 512;
 
-  private final LocalShuffleFile file;
+  private final ShuffleFile file;
   private final SegmentIdentity firstIdentity;
   private final int partitionCount;
   private final byte[] buffer;
@@ -34,7 +36,7 @@ public final class SegmentScanner implements Closeable {
 
   /** Opens the output of one map, or the merged output of several. */
   public SegmentScanner(Path path, int partitionCount) throws IOException {
-    file = LocalShuffleFile.open(path);
+    file = ShuffleFile.open(path);
     firstIdentity = file.getMembers().getIdentity(0);
     this.partitionCount = partitionCount;
     long meanSegmentBytes = file.getLength() / partitionCount;
@@ -68,13 +70,13 @@ public final class SegmentScanner implements Closeable {
     long length = offsets[index + 1] - offset;
     int capacity = buffer.length - TaskMemory.PADDING_BYTES;
     if (length > capacity) {
-      InputStream input = file.openRange(offset, length);
+      InputStream input = Channels.newInputStream(file.getChannel().position(offset));
       return new RecordCursor(new BlockReader(codec, getIdentity(), input, length), maxFieldBytes);
     }
     if (offset + length > bufferEnd) {
       bufferOffset = offset;
       bufferEnd = Math.min(offset + capacity, file.getLength());
-      file.readFully(offset, buffer, (int) (bufferEnd - offset));
+      file.readFully(offset, ByteBuffer.wrap(buffer, 0, (int) (bufferEnd - offset)));
     }
     int start = (int) (offset - bufferOffset);
     if (bufferCursor == null) {

@@ -22,15 +22,4 @@ public interface SegmentSink {
    */
   boolean acceptSegments(int[] mapIndexes, int firstPartition, long[] lengths, InputStream input)
       throws IOException;
-
-  /**
-   * Like {@link #acceptSegments}, but a sink that verifies also rejects segments of other versions
-   * than the members' digests. Unless the members are folded, it drops the records of those that it
-   * has accepted before, and returns false only if that leaves none.
-   */
-  default boolean acceptMembers(
-      ShuffleMembers members, int firstPartition, long[] lengths, InputStream input)
-      throws IOException {
-    return acceptSegments(members.mapIndexes(), firstPartition, lengths, input);
-  }
 }

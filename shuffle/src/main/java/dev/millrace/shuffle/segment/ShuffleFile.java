@@ -1,23 +1,26 @@
 package dev.millrace.shuffle.segment;
 
 import java.io.BufferedInputStream;
-import java.io.ByteArrayInputStream;
+import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
- * Reads the immutable output of one map, or the merge of several, wherever its bytes are: a header
- * that lists the members, an index of offsets, and one segment for each partition. It is as
- * thread-safe as its {@link RangeSource}.
+ * The immutable output of one map, or the merge of several: a header that lists the members, an
+ * index of offsets, and one segment for each partition. Thread-safe, but interrupting a thread that
+ * uses it closes it, as with any {@link FileChannel}.
  *
  * <p>The index has no checksum of its own, because a wrong range fails the segment's verification.
  */
-public sealed class ShuffleFile permits LocalShuffleFile {
+public final class ShuffleFile implements Closeable {
   /** "MRM" and the format version, little-endian. */
   private static final int MAGIC = 0x034D524D;
 
@@ -34,34 +37,20 @@ public sealed class ShuffleFile permits LocalShuffleFile {
   /** Bounds what a corrupt count can make a reader allocate before the checksum is known. */
   private static final int MAX_MEMBER_COUNT = 1 << 20;
 
-  private static final int BUFFER_BYTES = 16 << 10;
-
-  /** The bytes of one file. Each call is one request to its storage. */
-  @FunctionalInterface
-  public interface RangeSource {
-    /** Opens a stream at {@code offset}, of which only {@code length} bytes will be used. */
-    InputStream openRange(long offset, long length) throws IOException;
-  }
-
   /** The byte range of one segment. No segment has length 0, not even one without records. */
   public record SegmentRange(long offset, long length) {}
 
-  private final String name;
-  private final RangeSource source;
+  private final Path path;
+  private final FileChannel channel;
   private final long length;
-  private final byte[] prefix;
   private final int partitionCount;
   private final ShuffleMembers members;
 
-  ShuffleFile(String name, RangeSource source, long length, int prefixBytes) throws IOException {
-    this.name = name;
-    this.source = source;
-    this.length = length;
-    prefix = new byte[Math.clamp(length, MEMBERS_OFFSET, Math.max(MEMBERS_OFFSET, prefixBytes))];
-    try (InputStream input = source.openRange(0, prefix.length)) {
-      readFully(input, prefix, prefix.length);
-    }
-    ByteBuffer fields = readBytes(0, MEMBERS_OFFSET);
+  private ShuffleFile(Path path, FileChannel channel) throws IOException {
+    this.path = path;
+    this.channel = channel;
+    length = channel.size();
+    ByteBuffer fields = readBytes(0, getIndexOffset(1));
     partitionCount = fields.getInt(PARTITION_COUNT_OFFSET);
     int memberCount = fields.getInt(MEMBER_COUNT_OFFSET);
     if (fields.getInt(0) != MAGIC
@@ -69,27 +58,30 @@ public sealed class ShuffleFile permits LocalShuffleFile {
         || memberCount < 1
         || memberCount > MAX_MEMBER_COUNT
         || getDataOffset(memberCount, partitionCount) > length) {
-      throw new CorruptSegmentException(name + " has an invalid header or an unknown version");
+      throw new CorruptSegmentException(path + " has an invalid header or an unknown version");
     }
-    members = decodeMembers(readBytes(0, getIndexOffset(memberCount)), memberCount);
+    members =
+        decodeMembers(
+            memberCount == 1 ? fields : readBytes(0, getIndexOffset(memberCount)), memberCount);
   }
 
   /**
-   * Reads and verifies the header. Later calls need no request for the first {@code prefixBytes}.
-   * So a reducer reads a file no longer than that with one request, and any other with two if the
-   * prefix reaches {@link #getDataOffset}.
+   * Opens {@code path}, which holds one descriptor until {@link #close}.
    *
-   * @param name of the file, for messages
-   * @param length that the file is expected to have
    * @throws CorruptSegmentException if the header is damaged, or states another length
    */
-  public static ShuffleFile open(String name, RangeSource source, long length, int prefixBytes)
-      throws IOException {
-    return new ShuffleFile(name, source, length, prefixBytes);
+  public static ShuffleFile open(Path path) throws IOException {
+    FileChannel channel = FileChannel.open(path);
+    try {
+      return new ShuffleFile(path, channel);
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
   }
 
   /** Returns the length of the header and the index, which is the offset of the first segment. */
-  public static long getDataOffset(int memberCount, int partitionCount) {
+  static long getDataOffset(int memberCount, int partitionCount) {
     return getIndexOffset(memberCount) + (partitionCount + 1L) * Long.BYTES;
   }
 
@@ -109,29 +101,34 @@ public sealed class ShuffleFile permits LocalShuffleFile {
     return buffer.array();
   }
 
-  public final long getLength() {
+  /** Returns the channel, for positional reads and {@code transferTo}. */
+  public FileChannel getChannel() {
+    return channel;
+  }
+
+  public long getLength() {
     return length;
   }
 
-  public final int getPartitionCount() {
+  public int getPartitionCount() {
     return partitionCount;
   }
 
   /** Returns the members. A stale replica has a digest that its map's winner does not have. */
-  public final ShuffleMembers getMembers() {
+  public ShuffleMembers getMembers() {
     return members;
   }
 
-  public final SegmentRange locateSegment(int partition) throws IOException {
+  public SegmentRange locateSegment(int partition) throws IOException {
     long[] offsets = readSegmentOffsets(partition, 1);
     return new SegmentRange(offsets[0], offsets[1] - offsets[0]);
   }
 
   /** Reads the boundaries of consecutive segments: the i-th extends from element i to i + 1. */
-  public final long[] readSegmentOffsets(int firstPartition, int segmentCount) throws IOException {
+  public long[] readSegmentOffsets(int firstPartition, int segmentCount) throws IOException {
     if (firstPartition < 0 || firstPartition > partitionCount - segmentCount) {
       throw new CorruptSegmentException(
-          name + " has no partition " + (firstPartition + segmentCount - 1));
+          path + " has no partition " + (firstPartition + segmentCount - 1));
     }
     long[] offsets = new long[segmentCount + 1];
     readIndex(firstPartition, offsets.length).asLongBuffer().get(offsets);
@@ -139,7 +136,7 @@ public sealed class ShuffleFile permits LocalShuffleFile {
     for (long offset : offsets) {
       if (offset < minimum || offset > length) {
         throw new CorruptSegmentException(
-            name + " has length " + length + " and the invalid segment offset " + offset);
+            path + " has length " + length + " and the invalid segment offset " + offset);
       }
       minimum = offset + 1;
     }
@@ -147,24 +144,17 @@ public sealed class ShuffleFile permits LocalShuffleFile {
   }
 
   /** Returns where the index says that {@code partition} starts, which may be outside the file. */
-  public final long readUncheckedOffset(int partition) throws IOException {
+  public long readUncheckedOffset(int partition) throws IOException {
     return readIndex(partition, 1).getLong();
   }
 
-  /** Opens an unbuffered stream of unverified bytes, which may continue past the range. */
-  public final InputStream openRange(long offset, long byteCount) throws IOException {
-    return offset + byteCount <= prefix.length
-        ? new ByteArrayInputStream(prefix, (int) offset, (int) byteCount)
-        : source.openRange(offset, byteCount);
-  }
-
   /** Passes the segments of {@code range} to {@code sink}, and returns its answer. */
-  public final boolean deliverSegments(PartitionRange range, SegmentSink sink) throws IOException {
+  public boolean deliverSegments(PartitionRange range, SegmentSink sink) throws IOException {
     long[] offsets = readSegmentOffsets(range.first(), range.count());
     long[] lengths = new long[range.count()];
     Arrays.setAll(lengths, index -> offsets[index + 1] - offsets[index]);
     try (InputStream input = openSegments(offsets)) {
-      return sink.acceptMembers(members, range.first(), lengths, input);
+      return sink.acceptSegments(members.mapIndexes(), range.first(), lengths, input);
     }
   }
 
@@ -173,51 +163,55 @@ public sealed class ShuffleFile permits LocalShuffleFile {
    *
    * @throws CorruptSegmentException if a reducer would reject one
    */
-  public final void verifySegments(
+  public void verifySegments(
       PartitionRange range, SegmentEncoding encoding, FingerprintFunction fingerprint)
       throws IOException {
     long[] offsets = readSegmentOffsets(range.first(), range.count());
     try (InputStream input = openSegments(offsets);
         var codec = new SegmentCodec(encoding)) {
+      long digest = members.computeSegmentDigest(fingerprint);
       for (int index = 0; index < range.count(); index++) {
         SegmentIdentity identity = members.getIdentity(range.first() + index);
         long segmentBytes = offsets[index + 1] - offsets[index];
         SegmentSummary summary =
             BlockReader.copySegment(codec, identity, input, segmentBytes, (_, _, _) -> {});
-        members.checkVersions(identity, summary, fingerprint);
+        if (summary.digest() != digest) {
+          throw new CorruptSegmentException(
+              path + " has a " + identity + " of other maps than its header lists");
+        }
       }
     } catch (EOFException _) {
       throw createTruncationException();
     }
   }
 
-  /** Fills the start of {@code target} with the {@code byteCount} bytes at {@code offset}. */
-  final void readFully(long offset, byte[] target, int byteCount) throws IOException {
-    try (InputStream input = openRange(offset, byteCount)) {
-      readFully(input, target, byteCount);
-    }
+  @Override
+  public void close() throws IOException {
+    channel.close();
   }
 
-  private void readFully(InputStream input, byte[] target, int byteCount) throws IOException {
-    if (input.readNBytes(target, 0, byteCount) < byteCount) {
-      throw createTruncationException();
+  /** Fills {@code buffer}, whose position is 0. */
+  void readFully(long offset, ByteBuffer buffer) throws IOException {
+    while (buffer.hasRemaining()) {
+      if (channel.read(buffer, offset + buffer.position()) < 0) {
+        throw createTruncationException();
+      }
     }
   }
 
   private InputStream openSegments(long[] offsets) throws IOException {
-    long byteCount = offsets[offsets.length - 1] - offsets[0];
-    return new BufferedInputStream(
-        openRange(offsets[0], byteCount), Math.clamp(byteCount, 1, BUFFER_BYTES));
+    FileChannel ownChannel = FileChannel.open(path);
+    return new BufferedInputStream(Channels.newInputStream(ownChannel.position(offsets[0])));
   }
 
   private ShuffleMembers decodeMembers(ByteBuffer header, int memberCount)
       throws CorruptSegmentException {
     if (header.getInt(CHECKSUM_OFFSET) != computeChecksum(header.array(), header.limit())) {
-      throw new CorruptSegmentException(name + " has a header that fails its checksum");
+      throw new CorruptSegmentException(path + " has a header that fails its checksum");
     }
     if (header.getLong(LENGTH_OFFSET) != length) {
       throw new CorruptSegmentException(
-          name + " has length " + length + " instead of " + header.getLong(LENGTH_OFFSET));
+          path + " has length " + length + " instead of " + header.getLong(LENGTH_OFFSET));
     }
     int[] mapIndexes = new int[memberCount];
     long[] digests = new long[memberCount];
@@ -236,13 +230,13 @@ public sealed class ShuffleFile permits LocalShuffleFile {
   }
 
   private ByteBuffer readBytes(long offset, int byteCount) throws IOException {
-    byte[] bytes = new byte[byteCount];
-    readFully(offset, bytes, byteCount);
-    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    ByteBuffer buffer = ByteBuffer.allocate(byteCount).order(ByteOrder.LITTLE_ENDIAN);
+    readFully(offset, buffer);
+    return buffer.flip();
   }
 
   private CorruptSegmentException createTruncationException() {
-    return new CorruptSegmentException(name + " is truncated");
+    return new CorruptSegmentException(path + " is truncated");
   }
 
   private static int getIndexOffset(int memberCount) {

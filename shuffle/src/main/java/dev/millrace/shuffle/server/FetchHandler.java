@@ -9,9 +9,9 @@ import dev.millrace.protocol.message.ShuffleFileInfo;
 import dev.millrace.protocol.transport.Closeables;
 import dev.millrace.shuffle.disk.ChunkLoader;
 import dev.millrace.shuffle.segment.CorruptSegmentException;
-import dev.millrace.shuffle.segment.LocalShuffleFile;
 import dev.millrace.shuffle.segment.PartitionRange;
 import dev.millrace.shuffle.segment.SegmentIdentity;
+import dev.millrace.shuffle.segment.ShuffleFile;
 import dev.millrace.shuffle.transport.ShuffleKeys;
 import dev.millrace.shuffle.transport.ShuffleLimits;
 import dev.millrace.storage.IoErrors;
@@ -127,13 +127,13 @@ record FetchHandler(
           response);
       return;
     }
-    LocalShuffleFile file = null;
+    ShuffleFile file = null;
     long[] offsets;
     try {
       if (isOnHungDisk.test(path)) {
         throw new IOException("the disk with " + path + " does not respond");
       }
-      file = LocalShuffleFile.open(path);
+      file = ShuffleFile.open(path);
       offsets = locateSegments(file, info, request);
     } catch (IOException e) {
       if (file != null) {
@@ -145,7 +145,7 @@ record FetchHandler(
       writeFailedPart(position, e, isLost, request, response);
       return;
     }
-    try (LocalShuffleFile _ = file) {
+    try (ShuffleFile _ = file) {
       long end = offsets[offsets.length - 1];
       // A wait can be announced only before the part, so most parts are loaded whole.
       long loadedEnd = offsets[0];
@@ -179,7 +179,7 @@ record FetchHandler(
   }
 
   /** Returns the boundaries of the requested segments. */
-  private long[] locateSegments(LocalShuffleFile file, ShuffleFileInfo info, FetchRequest request)
+  private long[] locateSegments(ShuffleFile file, ShuffleFileInfo info, FetchRequest request)
       throws IOException {
     if (request.getWholeFiles()) {
       return new long[] {0, file.getLength()};
@@ -200,7 +200,7 @@ record FetchHandler(
    * Reads the part of a chunk that {@code request} and the running requests next to it need. They
    * then share one long read, and little is read for a request that may come too late for it.
    */
-  private void loadChunk(Path path, LocalShuffleFile file, long chunkOffset, FetchRequest request)
+  private void loadChunk(Path path, ShuffleFile file, long chunkOffset, FetchRequest request)
       throws IOException {
     long start = chunkOffset;
     long end = chunkOffset + CHUNK_BYTES;

@@ -76,7 +76,7 @@ class MergedRecordsTest {
       writer.writeKey(padBytes(key.getBytes(ISO_8859_1)), 0, key.length(), sourceIndex);
       writer.writeValue(padBytes(new byte[] {(byte) sourceIndex}), 0, 1);
     }
-    long length = writer.finishSegment(0, output::size).length();
+    long length = writer.finishSpill(output::size).length();
     var input = new ByteArrayInputStream(output.toByteArray());
     return new RecordCursor(new BlockReader(codec, SegmentIdentity.SPILL, input, length));
   }

@@ -7,7 +7,7 @@ import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.security.PrivateFiles;
 import dev.millrace.protocol.transport.Frames;
 import dev.millrace.shuffle.disk.LocalFiles;
-import dev.millrace.shuffle.segment.LocalShuffleFile;
+import dev.millrace.shuffle.segment.ShuffleFile;
 import dev.millrace.storage.file.LocalTrees;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -86,7 +86,7 @@ public final class InventoryFile {
   }
 
   private static boolean hasCurrentFormat(Path file) {
-    try (LocalShuffleFile _ = LocalShuffleFile.open(file)) {
+    try (ShuffleFile _ = ShuffleFile.open(file)) {
       return true;
     } catch (IOException _) {
       return false;

@@ -8,11 +8,11 @@ import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.shuffle.memory.TaskMemory;
 import dev.millrace.shuffle.scratch.ScratchOutput;
 import dev.millrace.shuffle.scratch.ScratchSpace;
-import dev.millrace.shuffle.segment.LocalShuffleFile;
 import dev.millrace.shuffle.segment.MapOutputWriter;
 import dev.millrace.shuffle.segment.PartitionRange;
 import dev.millrace.shuffle.segment.SegmentCodec;
 import dev.millrace.shuffle.segment.SegmentEncoding;
+import dev.millrace.shuffle.segment.ShuffleFile;
 import dev.millrace.storage.hdfs.HdfsTraining;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,7 +54,7 @@ public final class ExecutorTraining {
       }
       writer.finish();
     }
-    try (LocalShuffleFile output = LocalShuffleFile.open(file)) {
+    try (ShuffleFile output = ShuffleFile.open(file)) {
       output.verifySegments(
           new PartitionRange(0, PARTITION_COUNT), encoding, MapFingerprint::computeTerm);
     }

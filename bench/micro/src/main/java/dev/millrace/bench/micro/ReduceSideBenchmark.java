@@ -3,7 +3,7 @@ package dev.millrace.bench.micro;
 import dev.millrace.format.record.RecordBatch;
 import dev.millrace.shuffle.merge.RunStore;
 import dev.millrace.shuffle.merge.SegmentStore;
-import dev.millrace.shuffle.segment.LocalShuffleFile;
+import dev.millrace.shuffle.segment.ShuffleFile;
 import dev.millrace.shuffle.sort.RecordCollector;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -64,8 +64,8 @@ public class ReduceSideBenchmark extends EngineBenchmark {
       List<RecordBatch> batches =
           shape.generateBatches(mapIndex, recordCount, 1, layout.partitionCount);
       try (RecordCollector collector = slot.collectRecords(batches, shape.getAggregates());
-          var file = LocalShuffleFile.open(slot.writeOutput(collector.sortRecords(), mapIndex))) {
-        LocalShuffleFile.SegmentRange range = file.locateSegment(0);
+          var file = ShuffleFile.open(slot.writeOutput(collector.sortRecords(), mapIndex))) {
+        ShuffleFile.SegmentRange range = file.locateSegment(0);
         ByteBuffer segment = ByteBuffer.allocate((int) range.length());
         file.getChannel().read(segment, range.offset());
         segments.add(segment.array());
