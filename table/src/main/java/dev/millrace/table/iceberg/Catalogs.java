@@ -98,7 +98,7 @@ record Catalogs(
     Table table;
     try {
       table = catalog.loadTable(toIdentifier(uri));
-    } catch (NoSuchTableException | NoSuchNamespaceException _) {
+    } catch (NoSuchTableException | NoSuchNamespaceException e) {
       return Optional.empty();
     }
     if (table.getClass() != BaseTable.class) {

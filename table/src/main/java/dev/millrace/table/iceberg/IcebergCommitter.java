@@ -66,9 +66,12 @@ public record IcebergCommitter(
         TableOutput.newBuilder()
             .setJobId(request.getJobId())
             .setSealedCatalogOptions(request.getSealedCatalogOptions());
-    settings.keySet().stream()
-        .filter(key -> key.startsWith("output.") || key.startsWith(CatalogSettings.PREFIX))
-        .forEach(key -> output.putSettings(key, settings.get(key)));
+    settings.forEach(
+        (key, value) -> {
+          if (key.startsWith("output.") || key.startsWith(CatalogSettings.PREFIX)) {
+            output.putSettings(key, value);
+          }
+        });
 
     Optional<TableOutput> planned =
         getCatalogs(output.build())

@@ -5,6 +5,7 @@ import dev.millrace.table.predicate.Literal;
 import dev.millrace.table.predicate.RowPredicate;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import org.apache.iceberg.DataFile;
@@ -108,7 +109,7 @@ record RowFilters(Schema schema, boolean isExact) {
           case Literal.Text text -> text.findInstant();
           default -> Optional.empty();
         };
-    instant = instant.filter(time -> time.getNano() % 1000 == 0);
+    instant = instant.filter(time -> time.equals(time.truncatedTo(ChronoUnit.MICROS)));
     Optional<?> converted =
         switch (type.typeId()) {
           case INTEGER -> number.map(BigDecimal::intValueExact);

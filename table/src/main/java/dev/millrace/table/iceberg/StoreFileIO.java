@@ -33,7 +33,7 @@ record StoreFileIO(FileSystem storage) implements FileIO {
         return new NewFile(storage, StoragePath.parse(location));
       }
 
-      /** Every metadata file has a new name. */
+      // Every metadata file has a new name.
       @Override
       public PositionOutputStream createOrOverwrite() {
         return create();

@@ -305,7 +305,7 @@ record TableCommit(Catalog catalog, TableUri uri, TableOutput output, TableStagi
     try {
       request.run();
       return true;
-    } catch (CommitFailedException | AlreadyExistsException _) {
+    } catch (CommitFailedException | AlreadyExistsException e) {
       return false;
     }
   }

@@ -155,7 +155,7 @@ final class FaultScheduler implements AutoCloseable {
             pauseActor(40);
             try {
               return change.call();
-            } catch (InvocationTargetException | SQLException _) {
+            } catch (InvocationTargetException | SQLException e) {
               return null; // Nobody receives the refusal.
             }
           });
