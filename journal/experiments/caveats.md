@@ -30,7 +30,7 @@ that still holds, and links to where the manual states it.
 | 20 | A job finishes only with a coordinator, storage, enough disk and a slot, and waits for them without a timeout | Assumption of [P5](../../docs/guarantees.md#p5-a-job-finishes-as-long-as-one-worker-stays-up). One wait that cannot end is [open](../bugs/corrupt-under-replicated-input-hangs.md) |
 | 21 | The ninth external kill, or 50 disk faults over 30 minutes, spend attempts. Two failures for memory end a job | [Assumption](../../docs/recovery.md#failures): a fault that follows one task so often is that task's |
 | 22 | A job can fail without a failed task: for full storage, a lost artifact, two hung leaders, too many results, a lost stage file, or a new open file after an upgrade | Fixed for [a lost stage file](../bugs/pipeline-fails-on-lost-stage-file.md) and [false overflows](../bugs/small-output-fails-under-space-quota.md). The others are unchanged assumptions about [storage](../../docs/storage.md), [limits](../../docs/operations.md#limits-and-retention) and [upgrades](../../docs/operations.md#upgrading) |
-| 23 | Backups are refused while I/O or slots are saturated. One bad link delays a shuffle. Erasure-coded reads never leave a slow DataNode | Fixed for a [very slow source](../bugs/very-slow-source-is-kept.md). The rest are unchanged limits of speed: [backups](../../docs/recovery.md#backups-and-copies), [links](../../README.md#limits), [reads](../../docs/storage.md#how-blocks-are-read) |
+| 23 | Backups are refused while I/O or slots are saturated. One bad link delays a shuffle. Erasure-coded reads never leave a slow DataNode | Fixed for a [very slow source](../bugs/very-slow-source-is-kept.md). The rest are unchanged limits of speed: [backups](../../docs/recovery.md#speculation), [links](../../README.md#limits), [reads](../../docs/storage.md#how-blocks-are-read) |
 | 24 | Isolation is no sandbox, a shared identity exposes all jobs' data, and staging may stay open to a group | Assumptions of the [security model](../../docs/security.md#users) and of [permissions](../../docs/storage.md#permissions) |
 | 25 | NFS, the systemd units, several racks and storage policies have not been run | Open, and [stated](../../README.md#limits). Two racks have since been run on one machine, and the copying of a storage policy has a test |
 

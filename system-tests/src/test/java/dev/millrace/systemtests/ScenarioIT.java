@@ -99,15 +99,13 @@ class ScenarioIT extends OwnClusterTestBase {
         workload
             .getTaskGates()
             .holdAll(task -> task.isAt(Point.REDUCE_START) && task.taskIndex() >= 20);
-    // A worker abandons a merge once half of the partitions have its inputs. Four slots fetch at
-    // most 256 partitions before the gate opens, so even a slow merge completes.
     JobRun run = startJob(kind, 300, 520);
     laterReducers.awaitArrivals(2);
     Polling.waitUntil(
-        "the worker has merged outputs",
+        "the worker has a merged file, whose number is above those of attempts",
         () ->
             target.listJobFiles().stream()
-                .anyMatch(file -> file.getFileName().toString().startsWith("merged-")));
+                .anyMatch(file -> file.getFileName().toString().matches(".*-a\\d{10}\\.out")));
 
     target.destroy();
     laterReducers.open();
@@ -116,7 +114,9 @@ class ScenarioIT extends OwnClusterTestBase {
     assertPromisesHold();
   }
 
-  /** One wave fetches all partitions, so the worker may complete or abandon its merge. */
+  /**
+   * One wave fetches all partitions, while the worker's last merge and replicas may be unfinished.
+   */
   @ParameterizedTest
   @EnumSource(names = {"LIST_VALUES", "SUM"})
   void s1WorkerDiesWhileItsMergeRacesTheFetches(JobKind kind) throws IOException {

@@ -164,6 +164,11 @@ final class Gauge {
     }
   }
 
+  /** Returns whether it has lagged, and has not measured faster since. */
+  boolean hasUnrepaidDeficit() {
+    return timeoutMillis > 0 && deficitMillis > 0;
+  }
+
   boolean hasRecoveredLately(long nowMillis) {
     return timeoutMillis > 0
         && deficitMillis == 0

@@ -72,6 +72,12 @@ public final class Host {
     return getGauge(Resource.DISK).isSlow();
   }
 
+  /** Also true after the slowness has expired unconfirmed. A read tests that better than output. */
+  public boolean mayHaveSlowDisk() {
+    return hasSlowDisk()
+        || (getGauge(Resource.DISK).hasUnrepaidDeficit() && !getGauge(Resource.DISK).isLagging());
+  }
+
   /** Returns the relative speed at which it serves blocks to other hosts, or 0. */
   public double getRemoteReadSpeed() {
     return isDown()

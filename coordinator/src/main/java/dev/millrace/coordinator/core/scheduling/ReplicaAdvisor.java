@@ -102,12 +102,16 @@ final class ReplicaAdvisor {
     List<Host> chosen = new ArrayList<>();
     if (writer != null
         && writer.isStorage()
-        && !writer.hasSlowDisk()
+        && !writer.mayHaveSlowDisk()
         && !previous.contains(writer)) {
       chosen.add(writer);
     }
     candidates.removeIf(
-        host -> !host.isStorage() || !host.acceptsReplicas(nowMillis) || chosen.contains(host));
+        host ->
+            !host.isStorage()
+                || host.mayHaveSlowDisk()
+                || !host.acceptsReplicas(nowMillis)
+                || chosen.contains(host));
     // A host that has been avoided must not get every file until it has caught up.
     int minCount = replicaCount / Math.max(1, cluster.getHostCount()) - 1;
     candidates.forEach(host -> replicaCounts.merge(host, Math.max(0, minCount), Math::max));

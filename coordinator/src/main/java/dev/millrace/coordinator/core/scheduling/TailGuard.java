@@ -26,7 +26,7 @@ final class TailGuard {
   /** Notes that {@code job}, which has run for {@code ageMillis}, has started an attempt. */
   void onAttemptStarted(Job job, long ageMillis) {
     if (!job.isSmall()
-        && job.findRunnableStage() == null
+        && isInLastWave(job)
         && !isOutranked(job)
         && job.getInput().isColocatedWithWorkers()) {
       endingJob = job;
@@ -38,6 +38,13 @@ final class TailGuard {
 
   boolean blocksStage(Stage stage) {
     return isOutranked(stage.getJob()) && stage.isMap() && !stage.getJob().isSmall();
+  }
+
+  /** The limit on waiting reducers may hold some back, until they get the last maps' slots. */
+  private static boolean isInLastWave(Job job) {
+    return job.findRunnableStage() == null
+        || (job.getMaps().getPending().isEmpty()
+            && job.getReduces().getPending().size() <= job.getMaps().getRunningCount());
   }
 
   private boolean isOutranked(Job job) {
