@@ -1,5 +1,7 @@
 package dev.millrace.testsupport.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +31,7 @@ public final class FaultProxyMain {
             arguments[2].equals("https")
                 ? FaultProxy.startWithTls(serverPort, directory)
                 : new FaultProxy(serverPort);
-        var log = new PrintStream(directory.resolve("requests").toFile(), "UTF-8")) {
+        var log = new PrintStream(directory.resolve("requests").toFile(), UTF_8)) {
       proxy.setPolicy(
           request -> {
             log.printf(
