@@ -62,7 +62,7 @@ class ObjectLogFencingTest {
     private final Random random;
     private final LogStore store;
     private final List<Semaphore> turns = new ArrayList<>();
-    private final long[] resumeSteps = new long[NODE_COUNT];
+    private final int[] resumeSteps = new int[NODE_COUNT];
 
     /** The longest sequence that a leader has confirmed or a reader has returned. */
     private final List<ByteString> history = new ArrayList<>();

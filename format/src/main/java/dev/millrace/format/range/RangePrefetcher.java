@@ -76,6 +76,7 @@ final class RangePrefetcher<T> implements AutoCloseable {
   }
 
   @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // The failure of an unread range does not matter.
   public void close() {
     releaseFiles(ranges.size());
     readersByIndex.values().forEach(future -> future.thenAccept(RangePrefetcher::closeUnread));

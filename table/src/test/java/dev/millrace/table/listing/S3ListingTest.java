@@ -30,7 +30,10 @@ class S3ListingTest {
         var writer = new RoutingStorage(server.getEnvironment());
         var lister = new RoutingStorage(proxy.getEnvironment())) {
       for (StoragePath file :
-          List.of(input.resolve("child/kept"), input.resolve("child/moving"), otherInput.resolve("child/kept"))) {
+          List.of(
+              input.resolve("child/kept"),
+              input.resolve("child/moving"),
+              otherInput.resolve("child/kept"))) {
         writer.publishFile(file, new byte[1]);
       }
       var isFirst = new AtomicBoolean(true);
@@ -56,7 +59,9 @@ class S3ListingTest {
       assertThat(InputLister.pinInputs(lister, List.of(input, otherInput)).files())
           .extracting(InputFile::path)
           .containsExactly(
-              input.resolve("child/kept"), input.resolve("moved"), otherInput.resolve("child/kept"));
+              input.resolve("child/kept"),
+              input.resolve("moved"),
+              otherInput.resolve("child/kept"));
     }
   }
 }
