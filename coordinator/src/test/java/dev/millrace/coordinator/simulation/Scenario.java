@@ -11,6 +11,7 @@ package dev.millrace.coordinator.simulation;
  * @param pipelines whether each job is a pipeline of two published stages
  * @param upgrades how nodes change their build while jobs run
  * @param reruns whether clients repeat the IDs of committed jobs, whose hosts may have changed
+ * @param lastingFaults whether {@link LastingFaults} apply
  * @param manyMaps whether most jobs have enough maps for their outputs to be merged
  */
 record Scenario(
@@ -25,6 +26,7 @@ record Scenario(
     boolean pipelines,
     Upgrades upgrades,
     boolean reruns,
+    boolean lastingFaults,
     boolean manyMaps) {
   Scenario(
       long seed,
@@ -45,6 +47,7 @@ record Scenario(
         false,
         false,
         Upgrades.NONE,
+        false,
         false,
         false);
   }
@@ -92,6 +95,7 @@ record Scenario(
         pipelines,
         upgrades,
         reruns,
+        lastingFaults,
         manyMaps);
   }
 
@@ -114,6 +118,13 @@ record Scenario(
     return new Scenario(seed, workerCount, workerCount, true, StepFault.NONE, -1, false);
   }
 
+  /** Has 2 to 12 workers. Every other seed has no faults but the lasting ones. */
+  static Scenario withLastingFaults(long seed) {
+    int workerCount = 2 + Math.floorMod(seed, 11);
+    return new Scenario(
+        seed, workerCount, workerCount, seed % 2 == 0, StepFault.NONE, -1, false, false, false, Upgrades.NONE, false, true, false);
+  }
+
   /** Puts several workers on each of 1 to 4 hosts. */
   static Scenario withSharedHosts(long seed) {
     int hostCount = 1 + Math.floorMod(seed, 4);
@@ -122,7 +133,7 @@ record Scenario(
 
   static Scenario withMergedFiles(long seed) {
     return new Scenario(
-        seed, 6, 6, true, StepFault.NONE, -1, false, false, false, Upgrades.NONE, false, true);
+        seed, 6, 6, true, StepFault.NONE, -1, false, false, false, Upgrades.NONE, false, false, true);
   }
 
   /** Has enough replicas of a size that the scheduler times, spreads and redirects. */

@@ -197,8 +197,11 @@ final class SimulatedAssignment {
             .setAttempt(id)
             .setElapsedMillis(computeMillis)
             .setComputeNanos(computeMillis * 1_000_000L);
+    FailureCause lastingFailure = simulation.lastingFaults.findFailure(worker, id);
     try {
-      if (job.drawUserFailure(id)) {
+      if (lastingFailure != null) {
+        ended.getFailureBuilder().setCause(lastingFailure);
+      } else if (job.drawUserFailure(id)) {
         ended.getFailureBuilder().setCause(FailureCause.USER_CODE);
       } else if (simulation.faults.drawWorkerFault()) {
         ended.getFailureBuilder().setCause(FailureCause.WORKER_FAULT);

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.simulation;
 
+import java.util.Objects;
 import dev.millrace.storage.StoragePath;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -98,7 +99,8 @@ final class SimulatedFaults {
     }
     if (small && loop.drawBoolean(0.2)) {
       simulation.workers.forEach(SimulatedWorker::killProcess);
-      SimulatedWorker survivor = loop.drawElement(simulation.workers);
+      SimulatedWorker survivor =
+ Objects.requireNonNullElseGet(simulation.lastingFaults.getHealthyWorker(), () -> loop.drawElement(simulation.workers));
       survivor.slotCount = simulation.getMaxSlotsPerTask();
       survivor.startProcess();
     } else {

@@ -32,6 +32,7 @@ final class SimulatedJob {
   final long taskMillis;
   final boolean nondeterministic;
   final boolean alwaysFailing;
+  final boolean meetsLastingFaults;
   final boolean skipsRecords;
 
   /** The directory of each stage's files in the output; one empty prefix for a single job. */
@@ -71,10 +72,11 @@ final class SimulatedJob {
     taskMillis = loop.drawMillis(scenario.largeJobs() ? 1_000 : 20, 1_500);
     slotsPerTask = scenario.contended() ? loop.drawElement(simulation.workers).slotCount : 1;
     extraOutputBytes = scenario.largeJobs() ? 1 << 20 : 0;
-    nondeterministic = loop.drawBoolean(0.25);
+    nondeterministic = loop.drawBoolean(0.25) && !scenario.lastingFaults();
     alwaysFailing = loop.drawBoolean(0.05);
+    meetsLastingFaults = scenario.lastingFaults();
     skipsRecords = loop.drawBoolean(0.2);
-    failureRate = loop.drawRate(0.4);
+    failureRate = scenario.lastingFaults() ? 0 : loop.drawRate(0.4);
     failureCounts = new int[mapCount + reducerCount];
     StoragePath input = StoragePath.parse("/input/" + id);
     simulation.files.createUserFile(input, new byte[mapCount]);
@@ -106,7 +108,7 @@ final class SimulatedJob {
             .setReducerCount(reducerCount)
             .setPriority(loop.random.nextInt(3))
             .setMaxAttempts(MAX_ATTEMPTS)
-            .setTaskMemoryBytes(slotsPerTask * SimulatedWorker.SLOT_MEMORY_BYTES)
+            .setTaskMemoryBytes(scenario.lastingFaults() ? 0 : slotsPerTask * SimulatedWorker.SLOT_MEMORY_BYTES)
             .setVerify(
                 loop.drawElement(
                     List.of(

@@ -50,6 +50,7 @@ final class SimulatedWorker {
   Disk disk = new Disk();
   String buildId;
   int slotCount;
+  long slotMemoryBytes = SLOT_MEMORY_BYTES;
   int slowdown = 1;
   boolean inboundShuffleBlocked;
   boolean outboundShuffleBlocked;
@@ -108,7 +109,7 @@ final class SimulatedWorker {
 
   boolean canReach(SimulatedWorker source) {
     return source.equals(this)
-        || (source.process.isRunning() && !source.inboundShuffleBlocked && !outboundShuffleBlocked);
+        || (source.process.isRunning() && !source.inboundShuffleBlocked && !outboundShuffleBlocked && !simulation.lastingFaults.blocksFetch(this, source));
   }
 
   /** Returns what a file really holds, or reports it as lost and returns null. */
@@ -334,7 +335,7 @@ final class SimulatedWorker {
         .setKind(TransferKind.SHUFFLE_FETCH)
         .setPeerHost(peer.host)
         .setPeerWorkerId(peer.id)
-        .setByteCount((1 << 20) / Math.max(slowdown, peer.slowdown))
+        .setByteCount(simulation.lastingFaults.blocksFetch(this, peer) ? 0 : (1 << 20) / Math.max(slowdown, peer.slowdown))
         .setWaitNanos(heartbeatIntervalMillis * 1_000_000L)
         .build();
   }
@@ -361,7 +362,7 @@ final class SimulatedWorker {
                       .setHost(host)
                       .setStartedAttemptCount(startedAttemptCount)
                       .setSlotCount(slotCount)
-                      .setTaskMemoryBytes(SLOT_MEMORY_BYTES)
+                      .setTaskMemoryBytes(slotMemoryBytes)
                       .addAllGroups(groups)
                       .addAllRunning(assignmentsByAttempt.keySet())
                       .addAllFinished(disk.finished().values())

@@ -25,6 +25,7 @@ final class Simulation {
   final MemoryFileSystem files = new MemoryFileSystem(this::onPathCreated);
   final LogChecker logChecker = new LogChecker();
   final SimulatedFaults faults;
+  final LastingFaults lastingFaults;
   final SimulatedUpgrades upgrades;
   final List<SimulatedCoordinator> coordinators = new ArrayList<>();
   final List<SimulatedWorker> workers = new ArrayList<>();
@@ -48,6 +49,7 @@ final class Simulation {
     loop = new EventLoop(scenario.seed(), traceSink);
     upgrades = new SimulatedUpgrades(this, scenario.upgrades());
     faults = new SimulatedFaults(this, scenario);
+    lastingFaults = new LastingFaults(this);
     files.createUserFile(SimulatedJob.OUTPUT_PARENT, null);
     int coordinatorCount = scenario.randomFaults() ? 1 + loop.random.nextInt(3) : 2;
     for (int index = 0; index < coordinatorCount; index++) {
@@ -58,6 +60,9 @@ final class Simulation {
           new SimulatedWorker(
               this, "worker" + index, "host-worker" + index % scenario.hostCount()));
       workersById.put(workers.getLast().id, workers.getLast());
+    }
+    if (scenario.lastingFaults()) {
+      lastingFaults.scheduleFaults();
     }
     int jobCount = scenario.randomFaults() ? 1 + loop.random.nextInt(4) : 1;
     for (int index = 0; index < jobCount; index++) {

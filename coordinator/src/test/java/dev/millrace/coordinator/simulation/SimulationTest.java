@@ -83,6 +83,7 @@ class SimulationTest {
                 isPipeline,
                 Scenario.Upgrades.NONE,
                 hasReruns,
+ false,
                 false);
     Simulation faultFree = runScenario(createScenario.apply(Scenario.StepFault.NONE, -1));
     assertThat(faultFree.eventCounts).containsKeys(expectedEvents.split(";", -1));
@@ -191,6 +192,19 @@ class SimulationTest {
     }
     assertThat(eventCounts)
         .containsKeys("reads of merged files", "reads of replicas in storage", "jobs COMMITTED");
+  }
+
+  @Test
+  void jobsFinishUnderLastingFaults() {
+    Set<String> events =
+        LongStream.rangeClosed(1, Long.getLong("simulation.seedCount", 150))
+            .parallel()
+            .mapToObj(seed -> runScenario(Scenario.withLastingFaults(seed)))
+            .flatMap(simulation -> simulation.eventCounts.keySet().stream())
+            .collect(Collectors.toSet());
+
+    assertThat(events)
+        .contains("lasting USER_CODE", "lasting MEMORY_LIMIT", "lasting WORKER_FAULT", "partitions", "replaced workers");
   }
 
   @Test

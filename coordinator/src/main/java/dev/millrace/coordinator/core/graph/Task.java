@@ -61,7 +61,7 @@ public final class Task {
   /** The largest heap in which it has run out of memory. */
   private long exceededHeapBytes;
 
-  /** The attempts that were lost while it required another worker. */
+  /** The attempts that were lost with their workers. */
   private int lostTrialCount;
 
   private OutputState outputState = OutputState.MISSING;
@@ -245,7 +245,7 @@ public final class Task {
         running.size() == 1
             ? List.of()
             : running.stream().filter(other -> !other.equals(attempt)).toList();
-    lostTrialCount += requiresOtherWorker() && attempt.getState() == AttemptState.LOST ? 1 : 0;
+    lostTrialCount += attempt.getState() == AttemptState.LOST ? 1 : 0;
     if (running.isEmpty()) {
       isBackupRequested = false;
       nextReason = nextReason == AttemptReason.SLOW_SOURCE ? nextReason : AttemptReason.RETRY;

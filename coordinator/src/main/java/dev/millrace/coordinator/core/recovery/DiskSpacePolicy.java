@@ -10,7 +10,6 @@ import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
-import dev.millrace.protocol.config.ByteSizes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -81,10 +80,10 @@ public final class DiskSpacePolicy {
         && reservation.faults.getElapsedMillis() > Cluster.RESTART_TIMEOUT_MILLIS) {
       job.getListener()
           .onFailure(
-              "The map output needs about %s, but the workers' disks have room for %s. Add workers or disks, or emit less"
+              "The map output needs about %d bytes, but the workers' disks have room for %d. Add workers or disks, or emit less"
                   .formatted(
-                      ByteSizes.formatBytes(estimateOutputBytes(job)),
-                      ByteSizes.formatBytes(reservation.peakCapacityBytes)));
+                      estimateOutputBytes(job),
+                      reservation.peakCapacityBytes));
     }
   }
 
