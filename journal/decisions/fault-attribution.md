@@ -52,3 +52,14 @@ Map output cannot, because workers serve it from their disks.
 |---|---|---|
 | Mechanisms | 12: `Worker.Fault`'s expiry, `JobWorker`'s backoff, its exclusion, avoided workers, `TriedWorkers`, its outages, `Colocation`, the escalation counters, the 15% limit on faults, the refusals' quorum, the clearing of a source by heartbeats, the resumption threshold | 7: the record, the ranking, the sample, the group, the reservation, the spills' overflow, the probe of a read-only mount. Two placement rules have returned |
 | Named constants in the five scheduler packages | 18, and one that is renamed for slow hosts | 2. `Fault` has 12 periods, where `Worker.Fault` had 4 and five of the removed constants were such periods |
+
+## What the simulation found
+
+`LastingFaults` adds broken hosts, full disks, small heaps, changing partitions and churn that never end, and spares one worker. Its first 580 seeds had 15 violations of P5, mostly under two such faults together.
+
+| Finding | Change |
+|---|---|
+| The only worker that could run a task was outside the group | The group forms around the worker that such a task starts on, once for each of its failures |
+| Retries preferred healthy outsiders that they could not use, and started only every 5 s | Outsiders are no alternative |
+| The group kept changing, or consisted of workers that lived for seconds | Workers that were repeatedly outside, or are new, leave it first |
+| One refusal after a long attempt failed the job | The limit on time applies only after enough different workers |

@@ -16,7 +16,9 @@ enum Invariant {
   P3_REPORTS_ARE_FINAL,
   /** An output task with a durable winner runs again only if its file or input version was lost. */
   P4_COMMITTED_TASKS_ARE_NOT_RERUN,
-  /** Once only {@link LastingFaults} remain, every job ends, and fails only for a reason of its own. */
+  /**
+   * Once only {@link LastingFaults} remain, every job ends, and fails only for a reason of its own.
+   */
   P5_JOBS_FINISH,
   /** All reducers of a committed job consumed the same version of every map. */
   S1_MAP_VERSIONS_ARE_NOT_MIXED,

@@ -343,7 +343,11 @@ final class JobChecker {
       boolean isRefused =
           job.slotsPerTask > 1 && !hasStartedAttempt && failure.startsWith("No worker can hold");
       Invariant.P5_JOBS_FINISH.check(
-          failureProvoked || (job.alwaysFailing && job.meetsLastingFaults) || isRefused || retriesExhausted || isDetected,
+          failureProvoked
+              || (job.alwaysFailing && job.meetsLastingFaults)
+              || isRefused
+              || retriesExhausted
+              || isDetected,
           () -> job.id + " failed: " + failure);
       return;
     }

@@ -34,7 +34,9 @@ final class LastingFaults {
   private @Nullable SimulatedWorker healthyWorker;
   private boolean isOneWay;
 
-  /** Other faults can keep it from registering, and no leader waits for a worker that none has seen. */
+  /**
+   * Other faults can keep it from registering, and no leader waits for a worker that none has seen.
+   */
   private boolean isHealthyWorkerKnown;
 
   LastingFaults(Simulation simulation) {

@@ -122,7 +122,19 @@ record Scenario(
   static Scenario withLastingFaults(long seed) {
     int workerCount = 2 + Math.floorMod(seed, 11);
     return new Scenario(
-        seed, workerCount, workerCount, seed % 2 == 0, StepFault.NONE, -1, false, false, false, Upgrades.NONE, false, true, false);
+        seed,
+        workerCount,
+        workerCount,
+        seed % 2 == 0,
+        StepFault.NONE,
+        -1,
+        false,
+        false,
+        false,
+        Upgrades.NONE,
+        false,
+        true,
+        false);
   }
 
   /** Puts several workers on each of 1 to 4 hosts. */
@@ -133,7 +145,19 @@ record Scenario(
 
   static Scenario withMergedFiles(long seed) {
     return new Scenario(
-        seed, 6, 6, true, StepFault.NONE, -1, false, false, false, Upgrades.NONE, false, false, true);
+        seed,
+        6,
+        6,
+        true,
+        StepFault.NONE,
+        -1,
+        false,
+        false,
+        false,
+        Upgrades.NONE,
+        false,
+        false,
+        true);
   }
 
   /** Has enough replicas of a size that the scheduler times, spreads and redirects. */

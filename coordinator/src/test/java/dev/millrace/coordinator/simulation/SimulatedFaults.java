@@ -1,11 +1,11 @@
 package dev.millrace.coordinator.simulation;
 
-import java.util.Objects;
 import dev.millrace.storage.StoragePath;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Draws each run's kinds and rates of faults, and injects them until {@link #stopFaults}. */
@@ -100,7 +100,9 @@ final class SimulatedFaults {
     if (small && loop.drawBoolean(0.2)) {
       simulation.workers.forEach(SimulatedWorker::killProcess);
       SimulatedWorker survivor =
- Objects.requireNonNullElseGet(simulation.lastingFaults.getHealthyWorker(), () -> loop.drawElement(simulation.workers));
+          Objects.requireNonNullElseGet(
+              simulation.lastingFaults.getHealthyWorker(),
+              () -> loop.drawElement(simulation.workers));
       survivor.slotCount = simulation.getMaxSlotsPerTask();
       survivor.startProcess();
     } else {

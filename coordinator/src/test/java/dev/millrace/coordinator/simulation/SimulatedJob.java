@@ -108,7 +108,8 @@ final class SimulatedJob {
             .setReducerCount(reducerCount)
             .setPriority(loop.random.nextInt(3))
             .setMaxAttempts(MAX_ATTEMPTS)
-            .setTaskMemoryBytes(scenario.lastingFaults() ? 0 : slotsPerTask * SimulatedWorker.SLOT_MEMORY_BYTES)
+            .setTaskMemoryBytes(
+                scenario.lastingFaults() ? 0 : slotsPerTask * SimulatedWorker.SLOT_MEMORY_BYTES)
             .setVerify(
                 loop.drawElement(
                     List.of(

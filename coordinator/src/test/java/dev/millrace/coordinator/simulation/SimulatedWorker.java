@@ -109,7 +109,10 @@ final class SimulatedWorker {
 
   boolean canReach(SimulatedWorker source) {
     return source.equals(this)
-        || (source.process.isRunning() && !source.inboundShuffleBlocked && !outboundShuffleBlocked && !simulation.lastingFaults.blocksFetch(this, source));
+        || (source.process.isRunning()
+            && !source.inboundShuffleBlocked
+            && !outboundShuffleBlocked
+            && !simulation.lastingFaults.blocksFetch(this, source));
   }
 
   /** Returns what a file really holds, or reports it as lost and returns null. */
@@ -335,7 +338,10 @@ final class SimulatedWorker {
         .setKind(TransferKind.SHUFFLE_FETCH)
         .setPeerHost(peer.host)
         .setPeerWorkerId(peer.id)
-        .setByteCount(simulation.lastingFaults.blocksFetch(this, peer) ? 0 : (1 << 20) / Math.max(slowdown, peer.slowdown))
+        .setByteCount(
+            simulation.lastingFaults.blocksFetch(this, peer)
+                ? 0
+                : (1 << 20) / Math.max(slowdown, peer.slowdown))
         .setWaitNanos(heartbeatIntervalMillis * 1_000_000L)
         .build();
   }

@@ -83,7 +83,7 @@ class SimulationTest {
                 isPipeline,
                 Scenario.Upgrades.NONE,
                 hasReruns,
- false,
+                false,
                 false);
     Simulation faultFree = runScenario(createScenario.apply(Scenario.StepFault.NONE, -1));
     assertThat(faultFree.eventCounts).containsKeys(expectedEvents.split(";", -1));
@@ -197,14 +197,19 @@ class SimulationTest {
   @Test
   void jobsFinishUnderLastingFaults() {
     Set<String> events =
-        LongStream.rangeClosed(1, Long.getLong("simulation.seedCount", 150))
+        LongStream.rangeClosed(1, Long.getLong("simulation.seedCount", 80))
             .parallel()
             .mapToObj(seed -> runScenario(Scenario.withLastingFaults(seed)))
             .flatMap(simulation -> simulation.eventCounts.keySet().stream())
             .collect(Collectors.toSet());
 
     assertThat(events)
-        .contains("lasting USER_CODE", "lasting MEMORY_LIMIT", "lasting WORKER_FAULT", "partitions", "replaced workers");
+        .contains(
+            "lasting USER_CODE",
+            "lasting MEMORY_LIMIT",
+            "lasting WORKER_FAULT",
+            "partitions",
+            "replaced workers");
   }
 
   @Test

@@ -81,9 +81,7 @@ public final class DiskSpacePolicy {
       job.getListener()
           .onFailure(
               "The map output needs about %d bytes, but the workers' disks have room for %d. Add workers or disks, or emit less"
-                  .formatted(
-                      estimateOutputBytes(job),
-                      reservation.peakCapacityBytes));
+                  .formatted(estimateOutputBytes(job), reservation.peakCapacityBytes));
     }
   }
 
