@@ -18,6 +18,7 @@ final class PlainDecoder extends ValueDecoder {
   private final int valueBytes;
   private final int pageStart;
   private long booleanCount;
+  private boolean repeatsLengths;
 
   PlainDecoder(PageCursor page, SchemaElement column) {
     this.page = page;
@@ -95,16 +96,26 @@ final class PlainDecoder extends ValueDecoder {
 
     int position = page.position;
     long end = page.end;
-    for (int index = start; index < start + count; index++) {
-      // The page is padded. Each position depends on the last, so it stays in a register.
-      long length = Bytes.readWord(source, position) & 0xFFFF_FFFFL;
-      long valueEnd = position + length + Integer.BYTES;
-      if (valueEnd > end) {
-        page.takeBytes(valueEnd - page.position); // Throws.
-      }
-      values[index] = ByteRange.of(position + Integer.BYTES, (int) valueEnd);
-      position = (int) valueEnd;
+    int index = start;
+    while (index < start + count) {
+      int length = (int) Bytes.readWord(source, position); // The page is padded.
+      long stride = Integer.toUnsignedLong(length) + Integer.BYTES;
+      // While lengths repeat, as those of IDs do, a position does not wait for the previous load.
+      do {
+        if (position + stride > end) {
+          page.takeBytes(position + stride - page.position); // Throws.
+        }
+        values[index++] = ByteRange.of(position + Integer.BYTES, position + (int) stride);
+        position += (int) stride;
+      } while (repeatsLengths
+          && index < start + count
+          && (int) Bytes.readWord(source, position) == length);
     }
+    // Varying lengths would make that branch unpredictable.
+    repeatsLengths =
+        count > 0
+            && position - page.position
+                == (long) count * (Integer.BYTES + DeltaPrefixDecoder.getLength(values[start]));
     page.position = position;
   }
 }

@@ -11,10 +11,14 @@ import dev.millrace.format.record.RowSink;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.runtime.codec.TableSink;
 import dev.millrace.shuffle.aggregate.ValueAggregator;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reduces a job with aggregates and no reduce method: writes each group's folded value. */
 final class AggregateLoop implements Runnable {
+  private static final Set<Kind> NUMBER_KINDS = EnumSet.of(Kind.INT, Kind.LONG, Kind.DECIMAL);
+
   private final JobInstance instance;
   private final @Nullable RowSink sink;
   private final @Nullable ResultOutput results;
@@ -24,8 +28,8 @@ final class AggregateLoop implements Runnable {
   private final RowBuffer rows;
   private final Decoder value = new Decoder();
 
-  /** Whether totals are only written as the text of integers, and so need no encoding. */
-  private final boolean writesOnlyIntegers;
+  /** Whether totals are only written as the text of numbers, and so need no encoding. */
+  private final boolean writesOnlyNumbers;
 
   private final EncodedRow tableRow = new EncodedRow();
 
@@ -41,11 +45,11 @@ final class AggregateLoop implements Runnable {
         output instanceof ResultSink result
             ? new ResultOutput(instance, cursor, result.records(), null)
             : null;
-    this.writesOnlyIntegers =
+    this.writesOnlyNumbers =
         results == null
             && !(sink instanceof TableSink)
             && code.jobClass.valueType().getColumns().stream()
-                .allMatch(column -> column.kind() == Kind.LONG || column.kind() == Kind.INT);
+                .allMatch(column -> NUMBER_KINDS.contains(column.kind()));
   }
 
   @Override
@@ -72,9 +76,9 @@ final class AggregateLoop implements Runnable {
     ValueAggregator totals = cursor.foldGroup();
     checkPartition();
     try {
-      if (writesOnlyIntegers) {
+      if (writesOnlyNumbers) {
         cursor.appendGroupColumns(rows);
-        totals.finishIntegers(rows);
+        totals.finishNumbers(rows);
         rows.endRow();
       } else {
         int length = totals.finishTotal();

@@ -3,6 +3,7 @@ package dev.millrace.shuffle.aggregate;
 import dev.millrace.format.encoding.Decoder;
 import dev.millrace.format.encoding.Encoders;
 import dev.millrace.format.encoding.Lanes;
+import dev.millrace.format.encoding.RowBuffer;
 import dev.millrace.format.record.Aggregates.Operator;
 import dev.millrace.format.record.RecordBatch;
 import java.math.BigDecimal;
@@ -184,6 +185,15 @@ final class LaneOperations {
         ? Encoders.writeCompactDecimal(low, (byte) head, target, position)
         : Encoders.writeDecimal(
             new BigDecimal(toBigInteger(high, low), (byte) head), target, position);
+  }
+
+  static void appendDecimal(long low, long head, RowBuffer row) {
+    long high = head >> Lanes.SCALE_BITS;
+    if (high == low >> 63) {
+      row.appendDecimal(low, (byte) head);
+    } else {
+      row.appendToken(new BigDecimal(toBigInteger(high, low), (byte) head).toPlainString());
+    }
   }
 
   static boolean tryDecodeVarint(Decoder decoder, long[] lanes, int index) {

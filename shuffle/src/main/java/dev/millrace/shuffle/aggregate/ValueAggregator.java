@@ -27,7 +27,7 @@ public sealed class ValueAggregator permits ValueFolder {
   /** An integer sum that does not fit in the type of its column. */
   public record Overflow(int columnIndex, BigInteger total) {}
 
-  private final Column[] columns;
+  final Column[] columns;
   private final Decoder decoder = new Decoder();
   final RecordBatch result = new RecordBatch(1, 0);
   private final long[] halves = new long[2];
@@ -93,10 +93,14 @@ public sealed class ValueAggregator permits ValueFolder {
     return encodeResult(Encoding.VALUE);
   }
 
-  /** Like {@link #finishTotal}, but formats the columns, which must all be integers. */
-  public void finishIntegers(RowBuffer row) {
-    for (long total : lows) {
-      row.appendLong(total);
+  /** Like {@link #finishTotal}, but formats the columns, which must all be integers or decimals. */
+  public void finishNumbers(RowBuffer row) {
+    for (int index = 0; index < columns.length; index++) {
+      if (isInteger(index)) {
+        row.appendLong(lows[index]);
+      } else {
+        row.appendToken(decimals[index].toPlainString());
+      }
     }
     isEmpty = true;
   }

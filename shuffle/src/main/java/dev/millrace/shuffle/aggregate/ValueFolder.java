@@ -84,13 +84,19 @@ public final class ValueFolder extends ValueAggregator {
   }
 
   @Override
-  public void finishIntegers(RowBuffer row) {
+  public void finishNumbers(RowBuffer row) {
     if (!tryTakeState()) {
-      super.finishIntegers(row);
+      super.finishNumbers(row);
       return;
     }
-    for (long total : state) {
-      row.appendLong(total);
+    int offset = 0;
+    for (Aggregates.Column column : columns) {
+      if (column.type() == Aggregates.ColumnType.DECIMAL) {
+        LaneOperations.appendDecimal(state[offset], state[offset + 1], row);
+      } else {
+        row.appendLong(state[offset]);
+      }
+      offset += column.type().getLaneCount();
     }
   }
 
