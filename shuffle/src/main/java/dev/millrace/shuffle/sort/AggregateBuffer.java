@@ -150,7 +150,7 @@ final class AggregateBuffer implements SortBuffer {
     int length = batch.getKeyLength(recordIndex);
     return length < KeyWords.getLongKeyBytes(table.wordCount)
         || entries.hasKey(
-            entries.getAddress(rowOffset / (laneCount + table.wordCount) - 1),
+            entries.getAddress(table.getEntryIndex(rowOffset)),
             batch.getBytes(),
             batch.getKeyOffset(recordIndex),
             length);

@@ -1,5 +1,6 @@
 package dev.millrace.shuffle.sort;
 
+import dev.millrace.format.record.ByteArrays;
 import static dev.millrace.format.record.Loops.hoistNullCheck;
 
 import dev.millrace.shuffle.memory.TaskMemory;
@@ -23,7 +24,12 @@ final class AggregateTable {
   private static final int ROW_BITS = 26;
 
   private static final int ROW_MASK = (1 << ROW_BITS) - 1;
-  private static final int MIN_SLOT_COUNT = 4096;
+  private static final int CACHE_LINE_WORDS = ByteArrays.CACHE_LINE_BYTES / Long.BYTES;
+
+/** G1 aligns a large array, whose header has two words, so this is the start of a cache line. */
+private static final int FIRST_ROW_OFFSET = CACHE_LINE_WORDS - 2;
+
+private static final int MIN_SLOT_COUNT = 4096;
   private static final int MIN_SLOTS_PER_ROW = 3;
   private static final int MAX_ROW_ARRAY_LENGTH = 1 << 30;
 
@@ -54,12 +60,15 @@ final class AggregateTable {
   }
 
   int getRowOffset(int entryIndex) {
-    return (entryIndex + 1) * (laneCount + wordCount);
-  }
+    return FIRST_ROW_OFFSET + (entryIndex + 1) * getWidth(wordCount); }
+
+int getEntryIndex(int rowOffset) {
+return (rowOffset - FIRST_ROW_OFFSET) / getWidth(wordCount) - 1;
+}
 
   /** Returns the offset of a slot's row if that may have {@code hash}, or else 0. */
   int findRowOffset(int slot, int hash) {
-    return (slot ^ hash) >>> ROW_BITS == 0 ? (slot & ROW_MASK) * (laneCount + wordCount) : 0;
+    return (slot ^ hash) >>> ROW_BITS == 0 ? getRowOffset((slot & ROW_MASK) - 1) : 0;
   }
 
   /** Finds the row in each hash's first slot. A longer loop would overlap fewer cache misses. */
@@ -67,10 +76,10 @@ final class AggregateTable {
     int[] index = hoistNullCheck(slots);
     hoistNullCheck(keyHashes);
     hoistNullCheck(offsets);
-    int width = laneCount + wordCount;
+    int width = getWidth(wordCount);
     for (int position = 0; position < count; position++) {
       offsets[position] =
-          (index[(int) keyHashes[position] & (index.length - 1)] & ROW_MASK) * width;
+          (index[(int) keyHashes[position] & (index.length - 1)] & ROW_MASK) * width + FIRST_ROW_OFFSET;
     }
   }
 
@@ -121,10 +130,17 @@ final class AggregateTable {
     firstIndexedEntry = 0;
   }
 
+  /** Returns the words of a row, which is padded to whole cache lines if that takes few. */
+  private int getWidth(int keyWordCount) {
+    int width = laneCount + keyWordCount;
+    int padding = -width & (CACHE_LINE_WORDS - 1);
+    return padding <= 2 ? width + padding : width;
+  }
+
   /** Reserves rows of {@code newWordCount} key words for more than the present entries. */
   private boolean tryResizeRows(int newWordCount) {
-    int width = laneCount + newWordCount;
-    long length = (2L + 2L * entryCount) * width;
+    int width = getWidth(newWordCount);
+    long length = FIRST_ROW_OFFSET + (2L + 2L * entryCount) * width;
     if (entryCount == 0) {
       length = Math.max(length, memory.getPageBytes() / Long.BYTES);
       memory.reserveBytes(length * Long.BYTES);
@@ -138,12 +154,12 @@ final class AggregateTable {
     long[] target = rows.length >= length ? rows : new long[(int) length];
     if (newWordCount != wordCount) {
       for (int entry = entryCount - 1; entry >= 0; entry--) {
-        System.arraycopy(rows, getRowOffset(entry), target, (entry + 1) * width, laneCount);
+        System.arraycopy(rows, getRowOffset(entry), target, FIRST_ROW_OFFSET + (entry + 1) * width, laneCount);
       }
     } else if (rows.length < length) {
       System.arraycopy(rows, 0, target, 0, oldLength);
     }
-    Arrays.fill(target, 0, width, 0);
+    Arrays.fill(target, 0, FIRST_ROW_OFFSET + width, 0);
     rows = target;
     wordCount = newWordCount;
     reservedLength -= oldLength;
