@@ -41,6 +41,7 @@ final class PageSequence {
   private byte[] dictionaryBytes = NO_BYTES;
   private long[] dictionary = {};
   private int dictionarySize;
+  private long dictionaryStep;
   private boolean isDictionaryChecked;
   private @Nullable StringCache dictionaryStrings;
 
@@ -147,6 +148,7 @@ final class PageSequence {
     }
     new PlainDecoder(new PageCursor(dictionaryBytes, 0, length), leaf.element)
         .decodeValues(dictionary, 0, dictionarySize);
+    dictionaryStep = DictionaryDecoder.findStep(dictionary, dictionarySize);
     isDictionaryChecked = false;
   }
 
@@ -211,7 +213,12 @@ final class PageSequence {
           case PLAIN -> new PlainDecoder(valueBytes, leaf.element);
           case PLAIN_DICTIONARY, RLE_DICTIONARY ->
               new DictionaryDecoder(
-                  valueBytes, dictionary, dictionarySize, dictionaryBytes, isBinary);
+                  valueBytes,
+                  dictionary,
+                  dictionarySize,
+                  dictionaryStep,
+                  dictionaryBytes,
+                  isBinary);
           case RLE ->
               type == Type.BOOLEAN ? new HybridDecoder(valueBytes.takePrefixedSlice(), 1) : null;
           case DELTA_BINARY_PACKED ->

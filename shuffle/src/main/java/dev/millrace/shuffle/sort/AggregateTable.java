@@ -1,8 +1,8 @@
 package dev.millrace.shuffle.sort;
 
-import dev.millrace.format.record.ByteArrays;
 import static dev.millrace.format.record.Loops.hoistNullCheck;
 
+import dev.millrace.format.record.ByteArrays;
 import dev.millrace.shuffle.memory.TaskMemory;
 import java.util.Arrays;
 
@@ -26,10 +26,10 @@ final class AggregateTable {
   private static final int ROW_MASK = (1 << ROW_BITS) - 1;
   private static final int CACHE_LINE_WORDS = ByteArrays.CACHE_LINE_BYTES / Long.BYTES;
 
-/** G1 aligns a large array, whose header has two words, so this is the start of a cache line. */
-private static final int FIRST_ROW_OFFSET = CACHE_LINE_WORDS - 2;
+  /** G1 aligns a large array, whose header has two words, so this is the start of a cache line. */
+  private static final int FIRST_ROW_OFFSET = CACHE_LINE_WORDS - 2;
 
-private static final int MIN_SLOT_COUNT = 4096;
+  private static final int MIN_SLOT_COUNT = 4096;
   private static final int MIN_SLOTS_PER_ROW = 3;
   private static final int MAX_ROW_ARRAY_LENGTH = 1 << 30;
 
@@ -60,11 +60,12 @@ private static final int MIN_SLOT_COUNT = 4096;
   }
 
   int getRowOffset(int entryIndex) {
-    return FIRST_ROW_OFFSET + (entryIndex + 1) * getWidth(wordCount); }
+    return FIRST_ROW_OFFSET + (entryIndex + 1) * getWidth(wordCount);
+  }
 
-int getEntryIndex(int rowOffset) {
-return (rowOffset - FIRST_ROW_OFFSET) / getWidth(wordCount) - 1;
-}
+  int getEntryIndex(int rowOffset) {
+    return (rowOffset - FIRST_ROW_OFFSET) / getWidth(wordCount) - 1;
+  }
 
   /** Returns the offset of a slot's row if that may have {@code hash}, or else 0. */
   int findRowOffset(int slot, int hash) {
@@ -79,7 +80,8 @@ return (rowOffset - FIRST_ROW_OFFSET) / getWidth(wordCount) - 1;
     int width = getWidth(wordCount);
     for (int position = 0; position < count; position++) {
       offsets[position] =
-          (index[(int) keyHashes[position] & (index.length - 1)] & ROW_MASK) * width + FIRST_ROW_OFFSET;
+          (index[(int) keyHashes[position] & (index.length - 1)] & ROW_MASK) * width
+              + FIRST_ROW_OFFSET;
     }
   }
 
@@ -154,7 +156,8 @@ return (rowOffset - FIRST_ROW_OFFSET) / getWidth(wordCount) - 1;
     long[] target = rows.length >= length ? rows : new long[(int) length];
     if (newWordCount != wordCount) {
       for (int entry = entryCount - 1; entry >= 0; entry--) {
-        System.arraycopy(rows, getRowOffset(entry), target, FIRST_ROW_OFFSET + (entry + 1) * width, laneCount);
+        System.arraycopy(
+            rows, getRowOffset(entry), target, FIRST_ROW_OFFSET + (entry + 1) * width, laneCount);
       }
     } else if (rows.length < length) {
       System.arraycopy(rows, 0, target, 0, oldLength);
