@@ -33,6 +33,7 @@
 | [Silent misreads](decisions/silent-misreads.md) | Each of several misread paths, bytes and rows is read correctly or refused. [Incomplete names](decisions/rule-input-names.md) and [`Text` and `String`](decisions/rule-text-equals-string.md) revised two of its checks |
 | [Spellings across inputs](decisions/rule-input-spellings.md) | A pipeline fails if it reads a typed value as text that another input may spell differently |
 | [Compressed input](decisions/compressed-input.md) | Compressed files are decoded strictly and never split. Millrace has its own gzip decoder |
+| [`--where`](decisions/where.md) | The predicate's columns are read first and apart from the job's, and give a mask that Iceberg's deletes share |
 | [Parquet input](decisions/parquet-reader.md) | Generated code reads columns by row index. The page decoders are Millrace's own |
 | [Reading HDFS blocks](decisions/replica-reads.md) | The replica that answers first serves the block, and streams read ahead of the map |
 | [Bad records](decisions/rule-bad-records.md) | An exception skips a record only if it provably depends on the input alone, or if the user declares its type |

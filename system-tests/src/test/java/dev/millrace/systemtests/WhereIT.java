@@ -90,8 +90,13 @@ class WhereIT {
     Path job =
         writeFile(
             "copy_costs.py",
-            "INPUT_COLUMNS = {'cost': int}\ndef map(row):\n    yield 'cost', row['cost']\n"
-                + "def reduce(key, values):\n    yield key, sum(values)\n");
+            """
+            INPUT_COLUMNS = {'cost': int}
+            def map(row):
+                yield 'cost', row['cost']
+            def reduce(key, values):
+                yield sum(values)
+            """);
     runCommand(
             "run",
             job,

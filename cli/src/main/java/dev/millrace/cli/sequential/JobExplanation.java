@@ -46,6 +46,8 @@ public record JobExplanation(List<Stage> stages) {
       List<Input> inputs) {}
 
   /**
+   * One input of a stage.
+   *
    * @param fileBytes the length of the files that are not pruned
    * @param readBytes what is read of them: in Parquet, some columns of some row groups
    * @param files null unless they were asked for

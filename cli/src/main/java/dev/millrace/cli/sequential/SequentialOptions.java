@@ -10,6 +10,7 @@ import dev.millrace.cli.support.JsonOption;
 import dev.millrace.cli.support.OptionChecks;
 import dev.millrace.format.record.TaskFailure;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.table.predicate.InputPredicates;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -64,7 +65,8 @@ public final class SequentialOptions {
     Callable<JobDefinition> definer =
         () -> {
           JobDefinition job = submission.applyPathRules(baseDefiner.call());
-          if (commitsOutput()) {
+          // A misspelled column of a predicate would only make a sample empty.
+          if (commitsOutput() || job.program().settings().containsKey(InputPredicates.SETTING)) {
             checkColumns(job, submission);
           }
           return totalOrder

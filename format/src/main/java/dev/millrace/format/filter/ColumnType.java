@@ -29,6 +29,8 @@ public record ColumnType(Kind kind, @Nullable Units units) {
   }
 
   /**
+   * The stored form of a column of numbers or timestamps.
+   *
    * @param size the number, or the seconds since the epoch, for which 1 is stored
    * @param values returns the stored integers of the current batch, by row
    */

@@ -43,7 +43,7 @@ final class ColumnStatistics {
   private final ColumnBinder binder;
   private final ParquetFile file;
   private final boolean isReliable;
-  private final Map<BatchColumn, Limits> limitsByColumn = new IdentityHashMap<>();
+  private final IdentityHashMap<BatchColumn, Limits> limitsByColumn = new IdentityHashMap<>();
 
   /** Of the latest row group: for each leaf with an index, its pages by their first rows. */
   private final Map<SchemaNode, NavigableMap<Long, Statistics>> pagesByLeaf = new HashMap<>();

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +21,7 @@ final class RowSelection {
   private final ParquetFile file;
 
   /** A group without a mask has all of its rows selected. */
-  private final Map<Group, RowMask> masks = new IdentityHashMap<>();
+  private final IdentityHashMap<Group, RowMask> masks = new IdentityHashMap<>();
 
   RowSelection(ParquetFile file, List<Group> groups, InputFilter filter) {
     this.file = file;
@@ -64,7 +63,7 @@ final class RowSelection {
     Condition condition = binder.bindPredicate(filter);
     var sharedPages = new SharedPages(binder.getReaders(), jobBinder.getReaders());
     var statistics = new ColumnStatistics(binder);
-    Map<Group, BitSet> openRows = new IdentityHashMap<>();
+    var openRows = new IdentityHashMap<Group, BitSet>();
     long prunedCount = 0;
     for (Group group : groups) {
       var open = new BitSet();
