@@ -10,10 +10,10 @@ import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,41 +120,49 @@ record TableStaging(FileSystem storage, StoragePath root) {
       return;
     }
 
-    Set<StoragePath> kept = Set.of();
+    Set<StoragePath> kept = new HashSet<>();
     if (decision instanceof Decision.Commit(int round, _)) {
-      kept =
-          (readRound(round) + "\n" + BAD_RECORDS_NAME + "\t")
-              .lines()
-              .filter(line -> line.contains("\t"))
-              .map(line -> root.resolve(line.substring(0, line.indexOf('\t'))))
-              .collect(Collectors.toSet());
+      Optional<String> files = readIfPresent("_round-" + round);
+      if (files.isEmpty()) {
+        return; // Another clean-up has finished meanwhile.
+      }
+      files
+          .get()
+          .lines()
+          .filter(line -> line.contains("\t"))
+          .forEach(line -> kept.add(root.resolve(line.substring(0, line.indexOf('\t')))));
+      if (storage.exists(root.resolve(BAD_RECORDS_NAME)) || root.isS3()) {
+        kept.add(root.resolve(BAD_RECORDS_NAME));
+      }
     }
-    boolean isEmpty = deleteOthers(root, kept);
+    deleteOthers(root, kept);
     storage.deleteRecursively(root.resolve(PREPARED_NAME));
     for (FileStatus entry : listIfPresent(root)) {
       if (isMarker(entry)) {
         storage.deleteRecursively(entry.path());
       }
     }
-    if (isEmpty) {
+    if (kept.isEmpty()) {
       storage.deleteRecursively(root);
     }
   }
 
-  /** Returns whether {@code directory} has nothing to keep. */
-  private boolean deleteOthers(StoragePath directory, Set<StoragePath> kept)
-      throws StorageException {
-    List<FileStatus> entries =
-        listIfPresent(directory).stream().filter(entry -> !isMarker(entry)).toList();
-    var obsolete = new ArrayList<StoragePath>();
-    for (FileStatus entry : entries) {
-      if (!kept.contains(entry.path())
-          && (!entry.isDirectory() || entry.isLink() || deleteOthers(entry.path(), kept))) {
+  /**
+   * Decides by names alone, so that an incomplete listing cannot make a directory look obsolete.
+   */
+  private void deleteOthers(StoragePath directory, Set<StoragePath> kept) throws StorageException {
+    List<StoragePath> obsolete = new ArrayList<>();
+    for (FileStatus entry : listIfPresent(directory)) {
+      if (isMarker(entry) || kept.contains(entry.path())) {
+        continue;
+      }
+      if (entry.isDirectory() && kept.stream().anyMatch(path -> path.startsWith(entry.path()))) {
+        deleteOthers(entry.path(), kept);
+      } else {
         obsolete.add(entry.path());
       }
     }
     ConcurrentCalls.runForEach(directory, obsolete, storage::deleteRecursively);
-    return obsolete.size() == entries.size();
   }
 
   private boolean isMarker(FileStatus entry) {

@@ -92,7 +92,7 @@ class CommitSimulationTest {
       this.scheduler = scheduler;
       committer =
           lake.createCommitter(scheduler.wrapStorage(lake.storage), FaultScheduler.CATALOG_URI);
-      mode = WriteMode.values()[random.nextInt(WriteMode.values().length)];
+      mode = List.of(WriteMode.values()).get(random.nextInt(WriteMode.values().length));
       isNewTable = mode == WriteMode.CREATE;
     }
 
