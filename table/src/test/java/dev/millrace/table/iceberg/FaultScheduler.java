@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class FaultScheduler implements AutoCloseable {
   static final String CATALOG_URI = "jdbc:faults:";
 
+  private static final ThreadLocal<@Nullable Actor> CURRENT_ACTOR = new ThreadLocal<>();
+
   /** Ends an actor. */
   private static final class Crash extends Error {}
 
@@ -39,7 +41,6 @@ final class FaultScheduler implements AutoCloseable {
   final Map<String, Integer> faultCounts;
   private final Random random;
   private final List<Actor> actors = new ArrayList<>();
-  private final ThreadLocal<@Nullable Actor> current = new ThreadLocal<>();
   private final Semaphore schedulerTurn = new Semaphore(0);
   private final List<Throwable> failures = new ArrayList<>();
   private final Driver driver;
@@ -71,7 +72,7 @@ final class FaultScheduler implements AutoCloseable {
         .start(
             () -> {
               actor.turn.acquireUninterruptibly();
-              current.set(actor);
+              CURRENT_ACTOR.set(actor);
               try {
                 body.call();
               } catch (Throwable e) {
@@ -99,7 +100,7 @@ final class FaultScheduler implements AutoCloseable {
   }
 
   void yieldTurn() {
-    Actor actor = current.get();
+    Actor actor = CURRENT_ACTOR.get();
     if (actor == null) {
       return; // A thread of the library, which reads or writes a manifest for the running actor.
     }
