@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,7 +36,7 @@ class IcebergScanTest {
   @BeforeEach
   void createTable(@TempDir Path directory) throws IOException {
     lake = new TestLake(directory);
-    lake.createTable();
+    lake.createTable().updateSchema().addColumn("other", Types.IntegerType.get()).commit();
     for (Object day : List.of(1, 2, "null")) {
       lake.appendFile("day" + day, day);
     }
