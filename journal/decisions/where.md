@@ -49,6 +49,7 @@ A float that a table has promoted is widened exactly, as Spark reads it, and not
 | Look up dictionary entries only for selected rows | 8% of a repeated job | Not built. Unselected slots would hold invalid ranges, which any code that scans a whole vector must then avoid |
 | One batch for each run of selected rows | 11% of a repeated job | Not built. At one row in 150, a batch's overhead was estimated to equal the saving |
 
-The first two were not timed one by one.
+The first two were not timed one by one. With both, and with other changes to the map loop in between, three alternating runs gave a first job 7.10 s (6.85 to 7.87) against 8.59 s (8.30 to 8.88),
+and a repeated one 5.28 s (5.23 to 5.47) against 5.66 s (4.79 to 5.87), which is within the noise. DuckDB took 2.08 s, so the ratios are now 3.4 and 2.5.
 
 **Test.** `PredicateTest` compares seeded predicates with DuckDB on Parquet with page indexes, with missing, truncated, NaN and deprecated statistics, and on partitions, CSV and JSON. `PredicateRulesTest`, `TableFileTest` and `WhereIT` have the rest.
