@@ -128,7 +128,8 @@
 
 | Decision | Outcome |
 |---|---|
-| [Executors](decisions/executor-per-slot.md) | Each slot has its own JVM, which isolates failures at the cost of a slower cold start |
+| [Executors](decisions/executor-per-slot.md) | A job that may have static state has a JVM for each slot, which isolates failures at the cost of a slower cold start |
+| [The shared executor](decisions/shared-executor.md) | Stateless Java jobs run all of a worker's tasks in one JVM, which compiles them once. After its exit, each task is repeated alone |
 | [Warming up](decisions/data-path-warm-up.md) | Idle executors run built-in jobs, so that shared code is compiled before the first real job |
 | [A worker's memory](decisions/worker-footprint.md) | Processes share the start-up cache's pages, and collect garbage whenever their heap has doubled |
 | [The client's start-up](decisions/client-start-up.md) | Millrace uses the JDK's `HttpServer` and `HttpURLConnection`, and an ahead-of-time cache for each role |
