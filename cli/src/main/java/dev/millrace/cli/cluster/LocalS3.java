@@ -38,11 +38,6 @@ record LocalS3(ClusterDirectory directory, List<Integer> ports) {
       -master.volumeSizeLimitMB=4096 -volume.max=1000 -volume.minFreeSpace=100MiB
       -volume.preStopSeconds=0 -filer -filer.localSocket=filer.sock -s3 -s3.ip.bind=127.0.0.1
       -s3.port.iceberg=0 -s3.localSocket=s3.sock -s3.config=identities.json""";
-  private static final String IDENTITIES =
-      """
-      {"identities": [{"name": "millrace", "actions": ["Admin", "Read", "Write", "List", "Tagging"],
-        "credentials": [{"accessKey": "%s", "secretKey": "%s"}]}]}
-      """;
 
   static Path findProgram() {
     return Stream.of(System.getenv().getOrDefault("PATH", "").split(":", -1))
@@ -90,7 +85,12 @@ record LocalS3(ClusterDirectory directory, List<Integer> ports) {
     PrivateFiles.createDirectories(node.getDataDirectory());
     PrivateFiles.writeFile(
         node.directory().resolve("identities.json"),
-        IDENTITIES.formatted(ACCESS_KEY_ID, deriveSecretKey()).getBytes(UTF_8));
+        """
+      {"identities": [{"name": "millrace", "actions": ["Admin", "Read", "Write", "List", "Tagging"],
+        "credentials": [{"accessKey": "%s", "secretKey": "%s"}]}]}
+      """
+            .formatted(ACCESS_KEY_ID, deriveSecretKey())
+            .getBytes(UTF_8));
     Map<String, String> variables = new TreeMap<>();
     configureClient(variables);
     PrivateFiles.writeFile(

@@ -87,8 +87,9 @@ class S3IsolationIT {
         Cli.runCommand("cluster", "stop", "--dir", cluster);
       }
       // The server's files hold the log, the artifacts and the task logs.
-      try (Stream<Path> files =
-          Stream.concat(Files.walk(cluster), Files.list(directory.resolve("s3")))) {
+      try (Stream<Path> nodeFiles = Files.walk(cluster);
+          Stream<Path> serverFiles = Files.list(directory.resolve("s3"))) {
+        Stream<Path> files = Stream.concat(nodeFiles, serverFiles);
         for (Path file : files.filter(path -> path.toString().matches(".*\\.(log|dat)")).toList()) {
           assertThat(new String(Files.readAllBytes(file), UTF_8))
               .as(file.toString())
