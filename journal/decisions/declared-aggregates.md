@@ -7,6 +7,8 @@ total, which meant a job with `reduce` that shuffles every record. The worker, w
 
 ## Design
 
+[map-loop.md](map-loop.md) later gave a decimal two lanes, and made reducers fold in lanes too.
+
 `Aggregates` is a list of (operator, type) that the client puts into the job's settings. A value has two forms:
 
 - **Lanes**, in the map's hash table: 1 long for an integer or a double, 2 for an instant, 3 for a decimal (128 bits and the scale).

@@ -28,6 +28,7 @@ shared and about half as fast as when idle, and whole runs varied by 15%. A step
 | A flat table with a loop for each column, in place of those | Hourly rollup; six keys | 88; 35 | 66; 27 |
 | Loading words and hashing them in separate loops, the second vectorized | Hourly; wide | 15; 30 | 9; 18 |
 | Prefetching one cache line in each pass instead of three | Hourly; wide | 26; 44 | 12; 46 |
+| Rows that start at a cache line (comparing keys) | Hourly; wide | 14; 23 | 4; 10 |
 | Prefetching a large dictionary's bytes in the decoder (encoding the text, plus the prefetch) | Hourly | 43 | 17 |
 | Copying an ASCII string's array by words: three short strings | Like wide, on other data | 161 | About 35 |
 | Creating a large dictionary's strings for each row instead of caching them (creating, encoding and collecting) | Wide | 192 | 66 |
@@ -36,7 +37,26 @@ shared and about half as fast as when idle, and whole runs varied by 15%. A step
 | Null checks before the line scanner's loops | Text rollup, for each line | 206 | 79 |
 
 Not measured alone: checking a dictionary's spellings once, UTF-8 validation of a whole batch, varints and decimals without a loop, the reducer's fold in lanes (69 before and 20 after, but on different data),
-formatting totals from their lanes, and the decoding of equally long texts.
+formatting totals from their lanes, the decoding of equally long texts, and computing their ranges in a dictionary.
+
+## Results
+
+`bench/cpu/compare.py` on four cores of the shared machine: CPU seconds of a first job, as the median and range, with every output equal to DuckDB's. **The target of 0.75x is missed.**
+The new builds also have the shared executor and the new sort, so these figures do not isolate the map loop.
+
+| Work | DuckDB | Before | After | To DuckDB | Repeated job, to DuckDB |
+|---|---|---|---|---|---|
+| Hourly, 25M events | 8.2 (8.2 to 8.3) | 27.9 (27.8 to 28.4) | 14.1 (13.7 to 14.2) | 1.71 | |
+| Wide, 25M | 20.7 (18.7 to 20.8) | 51.3 (44.4 to 53.8) | 28.7 (24.6 to 29.1) | 1.39 | |
+| Six keys, 25M | 0.96 (0.77 to 0.99) | 10.7 (8.6 to 11.4) | 4.9 (4.7 to 5.4) | 5.07 | |
+| Hourly, 100M, two runs | 26.3 (25.8 to 26.9) | | 32.3 (31.7 to 32.8) | 1.22 | 1.07 |
+| Wide, 100M, two runs | 73.1 (71.8 to 74.4) | | 82.8 (78.9 to 86.8) | 1.13 | 1.01 |
+| Hourly, 100M, with aligned rows and computed ranges, while the machine's load fell | 14.7 (14.0 to 22.3) | | 22.1 (19.1 to 25.5) | 1.51 | 1.20 |
+
+The executors of a warm text rollup of 1 GB took 2.8 to 3.0 CPU s, against 3.4 to 3.8 before. It was not compared with 0.3.0.
+
+In the last row's repeated job, 177 ns an event remain: 50 for the record, `map` and encoding, 45 for the table, 22 for Zstandard, 21 for decoding, 12 for sorting and writing, and 16 for reducing.
+The job's loop is about 400 instructions. A first job adds about 4 CPU s, more than half of it in the compilers.
 
 ## Why the text rollup had slowed down
 
@@ -54,7 +74,7 @@ It did not measurably speed up loops that cannot be vectorized.
 ## Not built
 
 - **Key words straight from the components**, without the encoding. By instruction counts it would save about 20 ns on the hourly rollup, and little on the wide one, where a third of the events start a row
-  that must then be encoded. It needs a second key form in the partitioner, the verifier and the pending records.
+  that must then be encoded. It needs a second key form in the partitioner, the verifier and the pending records. With a dictionary's index as a text's word, it would also save the 6 ns of prefetching. It is the largest step left.
 - **One lane for a decimal.** Rows would shrink by a quarter, but `DECIMAL(38,18)` needs the second lane, so there would be two layouts.
 - **Rewriting `BigDecimal.multiply` and `LocalDate.ofInstant`.** The product (40 bytes) and an `Optional` (16) are still allocated, because each may be a cached constant. The date takes 22 ns, and its epoch day 7.
 - **Reusing the reader's buffers between tasks.** They are 22 bytes an event.
