@@ -31,7 +31,20 @@ A job's catalog options are a list of permitted keys, because Iceberg loads clas
 `CommitSimulationTest` runs the real committer and Iceberg's JDBC catalog. It switches between leaders, another writer and late requests before each storage call and SQL statement.
 It follows `CommitSequence` by hand; the coordinator's own simulation has no catalog.
 
-Its results follow.
+In seeds 0 to 2,099, 1,560 jobs committed, 496 aborted (at least 164 through an empty snapshot), and 44 ended unknown, all of those after an expiry of snapshots. None lost or repeated a row.
+The build runs 60 seeds. The longer run found that the slower of two concurrent clean-ups failed. Reading that code again showed that an incomplete listing could have made
+a directory of committed files look empty, so the clean-up now decides by names alone.
+
+| Removed | First failing seed |
+|---|---|
+| The validation of overwrites | 9 |
+| The search for the run's own snapshot | 11 |
+| The empty snapshot of an abort | 12 |
+| The check of `_prepared` | 12 |
+| The abort's `_decision` | 16 |
+| The refusal to delete in `StoreFileIO` | None below 169. Only a creation lets the library see a failure |
+
+In a separate run on HDFS, a leader was killed while its commit waited for a locked catalog. The successor appended once. After jobs on S3, the executors and the worker had loaded none of Iceberg's classes.
 
 Spark 4.1.4 and pyiceberg 0.11.1 read the same values from a new table and from one that Spark had created, with every writable type. For all 120 rows, Spark's own `bucket`, `truncate`,
 `months` and `years` gave the stored partition values. Spark also inserted into, deleted from and compacted our tables. `IcebergIT` reads their tables.
