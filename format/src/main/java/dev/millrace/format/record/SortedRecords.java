@@ -44,12 +44,14 @@ public abstract class SortedRecords {
   }
 
   // Storing a reference costs the collector's write barrier, even if it is unchanged.
+  @SuppressWarnings("ReferenceEquality")
   protected final void setKeyBytes(byte[] bytes) {
     if (keyBytes != bytes) {
       keyBytes = bytes;
     }
   }
 
+  @SuppressWarnings("ReferenceEquality")
   protected final void setValueBytes(byte[] bytes) {
     if (valueBytes != bytes) {
       valueBytes = bytes;

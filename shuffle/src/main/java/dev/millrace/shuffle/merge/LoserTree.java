@@ -67,7 +67,7 @@ final class LoserTree {
   /** Fills a subtree, and makes its winner the overall one. */
   private void buildSubtree(int node) {
     if (node >= leafCount) {
-      nodes[1] = node - leafCount;
+      nodes[1] = (long) node - leafCount;
       boolean hasKey = nodes[1] < cursors.length && getWinner().nextKey();
       nodes[0] = hasKey ? encodeColumn(getWinner(), 0) : EXHAUSTED_CODE;
       return;

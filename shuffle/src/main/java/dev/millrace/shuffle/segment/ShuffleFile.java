@@ -96,7 +96,7 @@ public final class ShuffleFile implements Closeable {
     for (int index = 0; index < members.getCount(); index++) {
       buffer.putInt(members.mapIndexes()[index]).putLong(members.digests()[index]);
     }
-    buffer.putInt(CHECKSUM_OFFSET, computeChecksum(buffer.array(), buffer.position()));
+    buffer.putInt(CHECKSUM_OFFSET, computeChecksum(buffer, buffer.position()));
     buffer.asLongBuffer().put(offsets);
     return buffer.array();
   }
@@ -206,7 +206,7 @@ public final class ShuffleFile implements Closeable {
 
   private ShuffleMembers decodeMembers(ByteBuffer header, int memberCount)
       throws CorruptSegmentException {
-    if (header.getInt(CHECKSUM_OFFSET) != computeChecksum(header.array(), header.limit())) {
+    if (header.getInt(CHECKSUM_OFFSET) != computeChecksum(header, header.limit())) {
       throw new CorruptSegmentException(path + " has a header that fails its checksum");
     }
     if (header.getLong(LENGTH_OFFSET) != length) {
@@ -243,9 +243,9 @@ public final class ShuffleFile implements Closeable {
     return MEMBERS_OFFSET + memberCount * MEMBER_BYTES;
   }
 
-  private static int computeChecksum(byte[] header, int end) {
+  private static int computeChecksum(ByteBuffer header, int end) {
     var crc = new CRC32C();
-    crc.update(header, PARTITION_COUNT_OFFSET, end - PARTITION_COUNT_OFFSET);
+    crc.update(header.slice(PARTITION_COUNT_OFFSET, end - PARTITION_COUNT_OFFSET));
     return (int) crc.getValue();
   }
 }
