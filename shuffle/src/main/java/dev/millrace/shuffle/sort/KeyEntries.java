@@ -1,6 +1,7 @@
 package dev.millrace.shuffle.sort;
 
 import dev.millrace.format.record.ByteArrays;
+import dev.millrace.format.record.RecordBatch;
 import dev.millrace.shuffle.memory.TaskMemory;
 import java.util.Arrays;
 
@@ -126,39 +127,56 @@ final class KeyEntries {
 
   /** Appends an entry with an unspecified payload; returns its address, or none if full. */
   int addEntry(int partition, byte[] key, int keyOffset, int keyLength, int payloadBytes) {
-    if (count == maxCount) {
-      return PageArena.NO_ADDRESS;
-    }
-    int address = arena.allocateBytes(KEY_OFFSET + keyLength + payloadBytes);
+    int address = allocateEntry(KEY_OFFSET + keyLength + payloadBytes);
     if (address != PageArena.NO_ADDRESS) {
-      byte[] page = arena.getPage(address);
-      writeHeader(page, PageArena.getOffset(address), partition, keyLength);
-      ByteArrays.copyPadded(
-          key, keyOffset, page, PageArena.getOffset(address) + KEY_OFFSET, keyLength);
-      selectEntry(address);
+      writeEntry(address, partition, keyLength, key, keyOffset, keyLength);
     }
     return address;
   }
 
-  /** Writes the part of an entry that precedes its key. */
-  static void writeHeader(byte[] page, int entryOffset, int partition, int keyLength) {
+  /**
+   * Appends an entry whose payload is a record's value, unless the buffer is full. The value's
+   * length precedes the entry, as an int, so that key and value are copied together.
+   */
+  boolean tryAddRecord(RecordBatch batch, int recordIndex) {
+    int keyOffset = batch.getKeyOffset(recordIndex);
+    int keyLength = batch.getKeyLength(recordIndex);
+    int valueLength = batch.getValueLength(recordIndex);
+    int start = allocateEntry(Integer.BYTES + KEY_OFFSET + keyLength + valueLength);
+    if (start == PageArena.NO_ADDRESS) {
+      return false;
+    }
+    ByteArrays.setInt(arena.getPage(start), PageArena.getOffset(start), valueLength);
+    writeEntry(
+        PageArena.advanceAddress(start, Integer.BYTES),
+        batch.getPartition(recordIndex),
+        keyLength,
+        batch.getBytes(),
+        keyOffset,
+        keyLength + valueLength);
+    return true;
+  }
+
+  private int allocateEntry(int length) {
+    if (count == addresses.length) {
+      if (count == maxCount) {
+        return PageArena.NO_ADDRESS;
+      }
+      addresses = Arrays.copyOf(addresses, Math.min(maxCount, 2 * count + 1024));
+    }
+    return arena.allocateBytes(length);
+  }
+
+  private void writeEntry(
+      int address, int partition, int keyLength, byte[] source, int offset, int length) {
+    byte[] page = arena.getPage(address);
+    int entryOffset = PageArena.getOffset(address);
     ByteArrays.setLong(
         page,
         entryOffset,
         (PARTITION_BYTES + keyLength) | Long.reverseBytes(Integer.toUnsignedLong(partition)));
-  }
-
-  /** Gives the next index to the written entry at {@code address}. */
-  void selectEntry(int address) {
-    if (count == addresses.length) {
-      addresses = Arrays.copyOf(addresses, Math.min(maxCount, 2 * count + 1024));
-    }
+    ByteArrays.copyPadded(source, offset, page, entryOffset + KEY_OFFSET, length);
     addresses[count++] = address;
-  }
-
-  /** Leaves all entries in the arena, without an index. */
-  void clearSelection() {
-    count = 0;
   }
 
   void clear() {

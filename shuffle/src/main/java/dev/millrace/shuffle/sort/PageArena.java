@@ -52,7 +52,7 @@ final class PageArena {
 
   /** Returns the address that is {@code alignedLength} bytes after {@code address}. */
   static int advanceAddress(int address, int alignedLength) {
-    return address + (alignedLength >> ALIGNMENT_BITS);
+    return address + (alignedLength >>> ALIGNMENT_BITS);
   }
 
   byte[] getPage(int address) {
@@ -74,12 +74,6 @@ final class PageArena {
     nextAddress = advanceAddress(address, alignedLength);
     remainingBytes -= alignedLength;
     return address;
-  }
-
-  /** Replaces the mean length, for ranges that were allocated together. */
-  void setMeanLength(long length) {
-    allocatedBytes = length;
-    allocationCount = 1;
   }
 
   /** Returns the mean length of the ranges, of which there must be at least one. */

@@ -15,7 +15,7 @@ final class PrefixExtractor {
 
   private static final int LENGTH_FIELD = 4;
 
-  private static final int SAMPLE_COUNT = 256;
+  private static final int SAMPLE_COUNT = 1024;
 
   private final KeyEntries entries;
 

@@ -83,11 +83,8 @@ public final class RecordCollector implements RecordSink, AutoCloseable {
   }
 
   private void addBatch(RecordBatch batch) {
-    if (!hasRecords && !isFoldingLanes && BucketBuffer.isSuitedTo(batch)) {
-      BucketBuffer buckets =
-          memory.getWorkspace(BucketBuffer.class, () -> new BucketBuffer(memory));
-      buckets.setPartitionCount(context.getPartitionCount());
-      buffer = buckets;
+    if (!hasRecords && !isFoldingLanes && AppendBuffer.isSuitedTo(batch)) {
+      buffer = memory.getWorkspace(AppendBuffer.class, () -> new AppendBuffer(memory));
     }
     hasRecords = true;
     int index = buffer.addRecords(batch, 0);

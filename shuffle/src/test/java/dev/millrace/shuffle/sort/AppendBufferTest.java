@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-class BucketBufferTest {
+class AppendBufferTest {
   private static final String ALPHABET = "\0\1ab\200\377";
 
   static IntStream listSeeds() {
@@ -30,8 +30,7 @@ class BucketBufferTest {
     var random = new Random(seed * 0x9E3779B97F4A7C15L);
     var memory = new TaskMemory(List.of(64 << 10, 2 << 20, 16 << 20).get(seed % 3));
     int partitionCount = List.of(1, 2, 7, Integer.MAX_VALUE).get(seed % 4);
-    var buffer = new BucketBuffer(memory);
-    buffer.setPartitionCount(partitionCount);
+    var buffer = new AppendBuffer(memory);
     String prefix = createText(random, random.nextInt(40));
     var expected = new TreeMap<String, List<String>>();
     for (int batchIndex = 0; batchIndex < 150; batchIndex++) {
@@ -57,8 +56,7 @@ class BucketBufferTest {
   @MethodSource("listSeeds")
   void sortsKeysThatDifferInRareBits(int seed) {
     var random = new Random(seed * 0x9E3779B97F4A7C15L);
-    var buffer = new BucketBuffer(new TaskMemory(16 << 20));
-    buffer.setPartitionCount(1 + seed % 2);
+    var buffer = new AppendBuffer(new TaskMemory(16 << 20));
     var batch = new RecordBatch(1 + seed % 2, 0);
     byte[] template = createText(random, random.nextInt(2, 80)).getBytes(ISO_8859_1);
     int varyingStart = random.nextInt(template.length);
@@ -88,7 +86,7 @@ class BucketBufferTest {
   }
 
   private static void addBatch(
-      BucketBuffer buffer, RecordBatch batch, Map<String, List<String>> expected) {
+      AppendBuffer buffer, RecordBatch batch, Map<String, List<String>> expected) {
     for (int index = 0; index < batch.getRecordCount(); ) {
       for (int end = buffer.addRecords(batch, index); index < end; index++) {
         byte[] partition = ByteBuffer.allocate(4).putInt(batch.getPartition(index)).array();
@@ -105,7 +103,7 @@ class BucketBufferTest {
   }
 
   private static void assertSortedAndClear(
-      BucketBuffer buffer, Map<String, List<String>> expected) {
+      AppendBuffer buffer, Map<String, List<String>> expected) {
     List<Map.Entry<String, List<String>>> actual = new ArrayList<>();
     for (SortedRecords records = buffer.sortRecords(); records.nextKey(); ) {
       var sortKey =
