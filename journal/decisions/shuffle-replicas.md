@@ -31,7 +31,7 @@ reducer's fingerprint is still checked against the winners. Each upload has a na
 | | Before | After |
 |---|---|---|
 | Detectors | 12 | 11: `FetchQueues` is gone. `TransferLedger` and `SilencePolicy` now also trigger hedges |
-| Reactions | 9 | 8: `Colocation` is gone, and hedging replaces the six switches to copies and the backups of a backlogged worker's reducers |
+| Reactions | 9 | 8: `Colocation` is gone, and hedging replaces the six switches to copies. Reducers now follow a straggler on their worker, not a long queue |
 | Named numbers in `cluster`, `graph`, `recovery`, `scheduling` and `shuffle` | 152 | 143. This change alone adds 7, partly because the merge policy moved there |
 | The same in the shuffle's client, server and catalog | 34 | 29 |
 
@@ -43,6 +43,12 @@ finished. Each row is one run, and all totals equal the generator's. Counts mean
 | Build | Fault | Finished maps run again | Reducers preempted | Job, s |
 |---|---|---|---|---|
 | This | Killed | 0 | 26 | 11.5 |
+| 0d12ef7c | Killed | 188 | 13 | 18.9 |
+| This | Silent | 0 | 52 | 12.2 |
+| 0d12ef7c | Silent | 115 | 52 | 30.7 |
+
+The older build's rule finds maps this short not worth a copy, so the comparison overstates the gain for longer maps. The builds also differ in other changes.
+The loss came just after the last merges had been started, which is the best moment; at another, up to a second of outputs runs again.
 
 ## Not done
 
@@ -50,3 +56,4 @@ finished. Each row is one run, and all totals equal the generator's. Counts mean
 - A worker serves a replica from a local download, so storage cannot yet hold a shuffle that the disks cannot.
 - A source announces only the waits before a part, for up to 4 MiB. Whether that ends the reruns of a healthy full shuffle needs separate machines.
 - Replicas on HDFS have the default replication, which writes about 3% of the rollup's input.
+- In the model, [a slow sender](../bugs/slow-sender-delays-last-maps.md) costs about 0.3 s more than before.

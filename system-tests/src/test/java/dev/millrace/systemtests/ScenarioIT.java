@@ -1,5 +1,8 @@
 package dev.millrace.systemtests;
 
+import java.nio.file.Files;
+import java.util.stream.Stream;
+import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.coordinator.core.view.AttemptReason;
@@ -179,16 +182,18 @@ class ScenarioIT extends OwnClusterTestBase {
   }
 
   @Test
-  void s2MapsBehindASlowLinkAreRecomputedElsewhere() throws IOException {
+  void s2MapsBehindASlowLinkComeFromStorageOrAreRecomputed() throws IOException {
     startCluster(ClusterSpec.ofWorkers(5, 2));
     cluster.getWorkers().getFirst().getShuffleLink().setBytesPerSecond(10_000);
 
     JobRun run = startJob(JobKind.LIST_VALUES, 100, 5);
     run.awaitEnd().requireSuccess();
 
-    assertThat(listAttempts(run, TaskKind.MAP))
-        .extracting(AttemptView::reason)
-        .containsAnyOf(AttemptReason.SLOW_SOURCE, AttemptReason.RERUN);
+    if (client.getStatus(run.getId()).attempts().reruns() == 0) {
+      Polling.waitUntil(
+          "a worker has logged that it served replicas from storage",
+          () -> cluster.getWorkers().stream().anyMatch(ScenarioIT::hasServedFromStorage));
+    }
     assertPromisesHold();
   }
 
@@ -289,5 +294,13 @@ class ScenarioIT extends OwnClusterTestBase {
 
   private boolean runsOn(WorkerNode worker, Execution task) {
     return cluster.findWorkerOfExecutor(task.pid()).equals(Optional.of(worker));
+  }
+
+  private static boolean hasServedFromStorage(WorkerNode worker) {
+    try (Stream<String> lines = Files.lines(worker.getProcess().getLogFile())) {
+      return lines.anyMatch(line -> line.matches(".*, [1-9]\\d* of them from storage.*"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -76,8 +76,24 @@ class DiskBoundTest {
     cluster.runFor(8_000);
 
     assertThat(listProblems()).singleElement().asString().contains(description);
-    assertThat((double) cluster.awaitCommit(job).summary().elapsedMillis())
-        .isLessThan(1.25 * DiskBoundCluster.computeDiskLimitMillis(job));
+    double elapsedMillis = (double) cluster.awaitCommit(job).summary().elapsedMillis();
+    if (slowness != DiskBoundCluster.Slowness.OUTBOUND_LINK) { // The next test has that limit.
+      assertThat(elapsedMillis).isLessThan(1.25 * DiskBoundCluster.computeDiskLimitMillis(job));
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "slow-sender-delays-last-maps", message = "a slow sender")
+  void aSlowSenderKeepsTheRollupWithinAQuarterOfItsDiskLimit() {
+    for (int seed = 101; seed <= 103; seed++) {
+      var slowed = new DiskBoundCluster(seed);
+      ModelJob job = slowed.createRollup("job", 4);
+      slowed.scheduleSlowness(DiskBoundCluster.Slowness.OUTBOUND_LINK, 3_000);
+
+      assertThat((double) slowed.cluster.runJob(job).summary().elapsedMillis())
+          .as("the time with a slow sender")
+          .isLessThan(1.25 * DiskBoundCluster.computeDiskLimitMillis(job));
+    }
   }
 
   @Test

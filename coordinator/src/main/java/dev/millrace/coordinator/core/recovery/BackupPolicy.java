@@ -76,7 +76,7 @@ public final class BackupPolicy {
   }
 
   private void checkAttempt(Attempt attempt, boolean isSilent) {
-    updateStraggler(attempt, isSilent, isBackupFaster(attempt));
+    updateStraggler(attempt, isSilent, isBackupFaster(attempt) || sharesLinkWithStraggler(attempt));
     if (attempt.getAssignment().getInitialMemberCount() == 1) {
       return;
     }
@@ -109,6 +109,19 @@ public final class BackupPolicy {
     Attempt backup = attempt.getTask().getRunning().getLast();
     return !backup.equals(attempt)
         && (!wasSilent || backup.getProgress().isAheadOf(attempt.getProgress()));
+  }
+
+  /**
+   * A bad link delays all reducers through their fetches from its host, which inflates the price of
+   * a backup for the reducers on that host. So those follow the first of them that straggles.
+   */
+  private boolean sharesLinkWithStraggler(Attempt attempt) {
+    return !attempt.getStage().isMap()
+        && attempt.getStage().isInTail()
+        && attempt.getProgress().getStepMillis(clock.getActiveMillis())
+            > attempt.getStepDurations().estimateMedianMillis(attempt)
+        && graph.listAttempts(attempt.getWorker()).stream()
+            .anyMatch(other -> !other.equals(attempt) && other.getStage().equals(attempt.getStage()) && other.isStraggling());
   }
 
   /** Returns false if nothing shows that the attempt is slow. */
