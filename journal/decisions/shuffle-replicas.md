@@ -50,6 +50,8 @@ finished. Each row is one run, and all totals equal the generator's. Counts mean
 The older build's rule finds maps this short not worth a copy, so the comparison overstates the gain for longer maps. The builds also differ in other changes.
 The loss came just after the last merges had been started, which is the best moment; at another, up to a second of outputs runs again.
 
+With output on HDFS, 6 workers and the kill at 90% of the maps, 3 finished maps ran again. An upload took 46 ms on average, and a merge 2 ms. That run checked only the number of rows.
+
 ## Not done
 
 - Reruns still preempt waiting reducers.

@@ -1,8 +1,5 @@
 package dev.millrace.systemtests;
 
-import java.nio.file.Files;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.coordinator.core.view.AttemptReason;
@@ -21,10 +18,13 @@ import dev.millrace.systemtests.support.Polling;
 import dev.millrace.systemtests.workload.JobKind;
 import dev.millrace.systemtests.workload.JobRun;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;

@@ -1,6 +1,6 @@
 /**
  * Serves map output to reducers. A platform thread accepts, and one virtual thread serves each
- * connection. A pool of platform threads merges outputs.
+ * connection. Pools of platform threads merge files and transfer replicas in storage.
  */
 @NullMarked
 package dev.millrace.shuffle.server;

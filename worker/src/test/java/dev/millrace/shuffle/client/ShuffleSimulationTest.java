@@ -191,8 +191,8 @@ final class ShuffleSimulationTest {
       liveSources.add(sourceCount++);
     }
 
-    private void replaceSource(Integer sourceIndex) {
-      liveSources.remove(sourceIndex);
+    private void replaceSource(int sourceIndex) {
+      liveSources.removeIf(index -> index == sourceIndex);
       if (random.nextBoolean()) {
         silentSources.add(sourceIndex);
       }

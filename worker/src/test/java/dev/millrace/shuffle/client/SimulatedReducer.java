@@ -110,7 +110,9 @@ final class SimulatedReducer {
     } else if (plan.isRequestObsolete(request.source) && random.nextBoolean()) {
       finishRequest(request, false);
     } else if (sources.isSilent(sourceIndex)) {
-      plan.degradeSource(request.source, SourceState.Health.values()[random.nextInt(1, 3)]);
+      plan.degradeSource(
+          request.source,
+          random.nextBoolean() ? SourceState.Health.LATE : SourceState.Health.FAILING);
     } else if (!sources.isAlive(sourceIndex) || (mayFail && random.nextInt(30) == 0)) {
       request.source.failureCount++;
       finishRequest(request, false);

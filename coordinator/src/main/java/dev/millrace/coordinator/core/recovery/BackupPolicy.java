@@ -121,7 +121,11 @@ public final class BackupPolicy {
         && attempt.getProgress().getStepMillis(clock.getActiveMillis())
             > attempt.getStepDurations().estimateMedianMillis(attempt)
         && graph.listAttempts(attempt.getWorker()).stream()
-            .anyMatch(other -> !other.equals(attempt) && other.getStage().equals(attempt.getStage()) && other.isStraggling());
+            .anyMatch(
+                other ->
+                    !other.equals(attempt)
+                        && other.getStage().equals(attempt.getStage())
+                        && other.isStraggling());
   }
 
   /** Returns false if nothing shows that the attempt is slow. */

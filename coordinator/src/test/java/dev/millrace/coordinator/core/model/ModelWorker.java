@@ -365,7 +365,7 @@ public final class ModelWorker {
       bytes = source.sendBytes(this, bytes);
       addTransfer(TransferKind.SHUFFLE_FETCH, source, bytes, stepMillis);
     } else if (file.getStorageId() != 0) {
-      bytes = Math.min(file.getLength(), outbound.getShare());
+      bytes = Math.min((double) file.getLength(), outbound.getShare());
       outbound.addUse(bytes);
     }
     if (writtenBytesByCommand.merge(command, bytes, Double::sum) < (double) file.getLength()) {
