@@ -64,8 +64,10 @@
 
 | Decision | Outcome |
 |---|---|
-| [Sorting in a map](decisions/map-side-sort.md) | A small hash table groups equal keys, and a radix sort orders its entries. Long values go into buckets instead |
-| [The segment format](decisions/segment-format.md) | Each block has a chained checksum. Off loopback, large blocks use Zstandard and small ones LZ4 |
+| [Sorting in a map](decisions/map-side-sort.md) | A small hash table groups equal keys, and a radix sort orders its entries. Other records are appended and gathered |
+| [The shuffle's cost for each record](decisions/shuffle-record-path.md) | One sort by sampled prefixes and wider merge codes save a fifth. Stage results are delta-encoded |
+| [When to compress the shuffle](decisions/shuffle-compression.md) | Only while processors wait for disks, or a slot gets less than 100 MB/s |
+| [The segment format](decisions/segment-format.md) | Each block has a chained checksum. Compressed, large blocks use Zstandard and small ones LZ4 |
 | [Shuffle encryption](decisions/shuffle-encryption.md) | Maps encrypt their segments and requests carry an HMAC, in place of TLS for each fetch |
 | [Serving small segments](decisions/shuffle-serving.md) | Workers used read-ahead windows, transposed files and host gateways. [Merged map outputs](decisions/merged-map-outputs.md) replaced them |
 | [Merged map outputs](decisions/merged-map-outputs.md) | A worker merges small outputs once, and keeps the originals, so that the result is only a cache |

@@ -73,6 +73,8 @@ in one loop, gained nothing. I had estimated a gain of 50 ns.
 
 ## Buckets for long values
 
+The buckets have since been [replaced](shuffle-record-path.md).
+
 In the full shuffle, sorting and gathering cost 12 of 66 CPU s (loaded), and the misses that prefetching left showed up
 in the hash and the copy. Each record touched six random cache lines in two arenas, and three index arrays.
 

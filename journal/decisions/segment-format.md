@@ -41,6 +41,8 @@ saves about 6 ms of a 125 MB map and 20 ms of a 200 MB reducer, or 1.2 CPU s of 
 
 ## Compression
 
+Tasks now compress [only where it pays](shuffle-compression.md).
+
 Without encryption; CPU seconds / stored MB.
 
 | | None | LZ4 | Zstandard 1 |

@@ -1,0 +1,63 @@
+# The shuffle's cost for each record
+
+De-duplication spent about 660 ns an event in the shuffle, where a prototype with 40-byte records and no map-side sort needs 180. This work
+removed about a fifth, so that goal is missed. The profile is flat: thirty items of 5 to 60 ns.
+
+The machine was shared, with a load average of 15 to 25; equal runs differed by up to 30%. Variants therefore ran side by side on four cores.
+The harness called the collector, the writer, the store and the merge in one thread, with files on tmpfs, and kept the best of two to four rounds.
+
+## Result
+
+Nanoseconds a record for the whole shuffle, two runs each.
+
+| Records | Maps x records, partitions | Before | After |
+|---|---|---|---|
+| 36-character IDs, 85 bytes | 16 x 300,000, 8 | 484, 512 | 398, 429 |
+| The same | 200 x 20,000, 8 | 552, 591 | 380, 411 |
+| The same | 10 x 300,000, 2,000 | 557, 585 | 464, 466 |
+| Composite keys of 49 bytes, in many maps | 16 x 200,000, 8 | 668, 675 | 514, 517 |
+| Integers | 16 x 300,000, 8 | 318, 340 | 280, 285 |
+| URLs of 160 bytes | 12 x 100,000, 8 | 1,001, 1,106 | 827, 848 |
+| Values of 215 bytes | 4 x 570,000, 16 | 701, 713 | **733, 765** |
+
+The last row is a loss of 6%. `GroupByUser` on a cluster did not show it (below).
+
+## Each change alone
+
+| Change | On 36-character IDs |
+|---|---|
+| Records are appended in emission order and gathered after one sort, in place of 512 buckets. The sort takes its varying bits from a sample and verifies them while it extracts prefixes, skips the low digits that break no tie, compares runs of up to six keys, and resolves ties just before they are read | Collecting 207 to 71, sorting and writing 263 to 331. These parts were not measured apart |
+| Offset-value codes with columns of 7 bytes instead of 4, a tree padded to a power of two, and a loop-free hash for up to 64 bytes | Merging and hashing 162 to 121. Four hexadecimal digits have only 65,536 values, so nearly every record had met a tie |
+| Prefetching the length before an entry, and the bytes that vector loads read past it | 281 to 272, within the noise |
+
+## What did not help
+
+- **Staged buckets** (7caeb098, removed by 5b8de2bb): 256 key ranges, each with a reused area of 8 KiB that is copied to the arena when full, and sorted one at a time.
+  The harness gained 8 to 10% on long values and on integers, and nothing on IDs. On a cluster, a first de-duplication took 67.0 to 67.2 CPU s against 62.7 to 66.6.
+  A third `GroupByUser` of 1 GB took 9.4, 8.7 and 6.8 CPU s against 7.2, 9.5 and 7.2; the build before all of this round's work took 11.1, 10.3 and 9.3. It needed 300 more lines.
+- **Placing records in 16 to 128 streams by partition and first byte**, to spare the TLB: what the gather gained, the scatter lost. A random cache line costs 17 to 20 ns here even with overlapping loads, in a region of any size.
+- **Copying each 64 sorted records into one block**, to avoid G1's barriers on the cursors' fields: 289 to 316 against 272 to 281.
+- **Appending every job's records**, and deleting the key table: with repeated keys 225 against 191, and 288 against 189 in maps of 3 million records.
+- **Unrolled or masked copies of up to 64 bytes, and a write buffer of 64 KiB**: nothing.
+- **Dropping the members of a merged file that a reducer already holds, and reading shuffle files by ranges from storage** (27d6a388, removed by 20c7c2ce): both worked, and recovery needs neither.
+
+Fixed-width records and a sort in the reducer were not built. Lengths are 3 or 4 of 85 bytes. A sort of windows needs a boundary key for which hot keys and
+disjoint inputs are special cases, and by counting instructions it would equal the wider tree up to a few hundred inputs. A cheaper record hash would save about 10 ns.
+
+What remains of 480 ns, in one profile: the kernel's copies 85, the gather 95, the merge 85, the two record hashes 55, the sort 50, collecting 48, encoding 50.
+
+## Result files of a pipeline
+
+Zstandard took 240 ns of each event's 1,900, for results of 26 bytes. Its time goes into many short matches, so a lower level gains little.
+
+| Encoding, by itself | Bytes a record | Write, ns | Read, ns |
+|---|---|---|---|
+| Zstandard 1 | 9.0 | 150 | 55 |
+| Zstandard -3 | 10.5 | 103 | 38 |
+| LZ4 | 11.6 | 130 | 17 |
+| Byte planes, then Zstandard 1 | 6.6 | 45 + 58 | 29 and the planes |
+| Deltas to the previous record, then Zstandard 1 | 9.2 | 32 + 79 | 24 and the deltas |
+| **Deltas, then Zstandard with a hash table of 256 entries** | 9.8 | 20 + 18 | 13 and the deltas |
+
+In a job's profile the writer fell from 215 ns to between 130 and 150, and the reader stayed at about 70. That is far less than the table promised: encoding the deltas takes 60 ns there, for an unknown reason.
+A block whose deltas save less than a third is compressed as before. The choice depends only on the records, because the next stage's splits depend on the files' lengths.
