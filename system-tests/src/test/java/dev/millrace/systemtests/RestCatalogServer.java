@@ -6,6 +6,7 @@ import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
@@ -32,7 +33,8 @@ final class RestCatalogServer implements AutoCloseable {
   final AtomicBoolean refusesCommits = new AtomicBoolean();
 
   final JdbcCatalog catalog = new JdbcCatalog(_ -> new LocalFileIO(), null, true);
-  private final Server server = new Server(new InetSocketAddress("127.0.0.1", 0));
+  private final Server server =
+      new Server(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
 
   private static final class LocalFileIO implements FileIO {
     @Override

@@ -48,7 +48,7 @@ record PartitionTransform(String name, int width, int columnIndex, String source
                 ? (long) value
                 : Math.floorDiv((long) value, 24 * MICROS_PER_HOUR);
         LocalDate date = LocalDate.ofEpochDay(day);
-        long year = date.getYear() - 1970;
+        long year = date.getYear() - 1970L;
         yield name.equals("day")
             ? day
             : name.equals("year") ? year : 12 * year + date.getMonthValue() - 1;
