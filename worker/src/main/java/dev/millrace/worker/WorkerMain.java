@@ -1,5 +1,8 @@
 package dev.millrace.worker;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
 import dev.millrace.protocol.config.ConfigException;
 import dev.millrace.protocol.config.ConfigKey;
 import dev.millrace.protocol.config.ConfigKeys;
@@ -53,13 +56,16 @@ public final class WorkerMain {
           Map.entry("--advertised-host", ConfigKeys.ADVERTISED_HOST),
           Map.entry("--advertised-port", ConfigKeys.WORKER_ADVERTISED_PORT));
 
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(3);
+  private static final int SIGTERM_EXIT_CODE = 143;
+
   private WorkerMain() {}
 
   public static void main(String[] arguments) {
     System.exit(runCommand(List.of(arguments)));
   }
 
-  /** Runs a worker until it fails, and returns the exit code. */
+  /** Runs a worker until it fails or is decommissioned, and returns the exit code. */
   public static int runCommand(List<String> arguments) {
     if (arguments.contains("--help") || arguments.contains("-h")) {
       System.out.print(USAGE);
@@ -75,6 +81,7 @@ public final class WorkerMain {
           }
         });
     try (WorkerServer server = startServer(arguments)) {
+      handleTermination(server);
       server.runUntilClosed();
       return 0;
     } catch (ConfigException e) {
@@ -83,6 +90,31 @@ public final class WorkerMain {
     } catch (IOException e) {
       System.err.println("millrace worker: " + IoErrors.describeFailure(e));
       return 1;
+    }
+  }
+
+  /**
+   * Makes SIGTERM start a decommission. A shutdown hook would run beside those that close the storage
+   * clients, and javac warns about each direct use of {@code sun.misc.Signal}.
+   */
+  private static void handleTermination(WorkerServer server) {
+    InvocationHandler handler =
+        (_, _, _) -> {
+          Thread.sleep(server.startDecommission().plus(EXIT_TIMEOUT));
+          Runtime.getRuntime().halt(SIGTERM_EXIT_CODE); // A hung disk blocks the exit.
+          return null;
+        };
+    try {
+      Class<?> signalType = Class.forName("sun.misc.Signal");
+      Class<?> handlerType = Class.forName("sun.misc.SignalHandler");
+      signalType
+          .getMethod("handle", signalType, handlerType)
+          .invoke(
+              null,
+              signalType.getConstructor(String.class).newInstance("TERM"),
+              Proxy.newProxyInstance(WorkerMain.class.getClassLoader(), new Class<?>[] {handlerType}, handler));
+    } catch (ReflectiveOperationException e) {
+      LoggerFactory.getLogger(WorkerMain.class).warn("SIGTERM will end this worker at once", e);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.millrace.worker;
 
+import java.time.Duration;
 import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.protocol.config.HostPort;
 import dev.millrace.protocol.config.NodeConfig;
@@ -18,6 +19,7 @@ public record WorkerOptions(
     String workerId,
     String zone,
     boolean isReclaimable,
+    Duration decommissionTimeout,
     List<HostPort> coordinators,
     Path keyDirectory,
     List<Path> dataDirectories,
@@ -43,6 +45,7 @@ public record WorkerOptions(
                 () -> host + "-" + HexFormat.of().toHexDigits(dataDirectory.toString().hashCode())),
         config.find(ConfigKeys.WORKER_ZONE).orElse(""),
         config.get(ConfigKeys.WORKER_RECLAIMABLE),
+        config.get(ConfigKeys.WORKER_DECOMMISSION_TIMEOUT),
         config.get(ConfigKeys.COORDINATORS),
         config.get(ConfigKeys.KEY_DIRECTORY),
         Stream.concat(

@@ -1,5 +1,6 @@
 package dev.millrace.worker;
 
+import java.time.Duration;
 import dev.millrace.protocol.BuildId;
 import dev.millrace.protocol.config.ByteSizes;
 import dev.millrace.protocol.config.ConfigException;
@@ -31,8 +32,10 @@ public final class WorkerServer implements AutoCloseable {
   private final DataDirectories disks;
   private final ShuffleServer shuffleServer;
   private final WorkerDaemon daemon;
+  private final Duration decommissionTimeout;
 
-  private WorkerServer(DataDirectories disks, ShuffleServer shuffleServer, WorkerDaemon daemon) {
+  private WorkerServer(DataDirectories disks, ShuffleServer shuffleServer, WorkerDaemon daemon, Duration decommissionTimeout) {
+    this.decommissionTimeout = decommissionTimeout;
     this.disks = disks;
     this.shuffleServer = shuffleServer;
     this.daemon = daemon;
@@ -107,11 +110,18 @@ public final class WorkerServer implements AutoCloseable {
         new HostPort(options.bindAddress().host(), shuffleServer.getPort()),
         options.slotCount(),
         ByteSizes.formatBytes(options.taskMemoryBytes()));
-    return new WorkerServer(disks, shuffleServer, daemon);
+    return new WorkerServer(disks, shuffleServer, daemon, options.decommissionTimeout());
+  }
+
+  /** Makes {@link #runUntilClosed} return once nothing depends on this worker, and returns the timeout for that. */
+  Duration startDecommission() {
+    LOG.info("Decommissioning within {} ms", decommissionTimeout.toMillis());
+    daemon.startDecommission(decommissionTimeout);
+    return decommissionTimeout;
   }
 
   /**
-   * Sends heartbeats on the calling thread until {@link #close}.
+   * Sends heartbeats on the calling thread until {@link #close} or the end of a decommission.
    *
    * @throws IOException if this worker can never join the cluster
    */

@@ -1,5 +1,7 @@
 package dev.millrace.cli.admin;
 
+import dev.millrace.cli.support.DurationConverter;
+import org.jspecify.annotations.Nullable;
 import dev.millrace.cli.client.ApiClient;
 import dev.millrace.cli.cluster.ConnectionOptions;
 import dev.millrace.cli.support.CommandException;
@@ -33,6 +35,13 @@ public final class DrainCommand implements Callable<Integer> {
       description = "Return when no job needs the worker's tasks or map output.")
   private boolean waitUntilDrained;
 
+  @Option(
+      names = "--within",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "Also make the worker exit within this time, as SIGTERM does.")
+  private @Nullable Duration timeout;
+
   @Option(names = "--undo", description = "Assign tasks to the worker again.")
   private boolean undo;
 
@@ -42,7 +51,7 @@ public final class DrainCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ApiClient client = connection.createClient();
-    WorkerView worker = client.drainWorker(workerId, !undo);
+    WorkerView worker = client.drainWorker(workerId, !undo, timeout == null ? null : timeout.toMillis());
     Duration absence = Duration.ZERO;
     while (waitUntilDrained
         && !undo
@@ -51,6 +60,10 @@ public final class DrainCommand implements Callable<Integer> {
       Thread.sleep(POLL_INTERVAL);
       Optional<WorkerView> listed =
           client.listWorkers().stream().filter(other -> other.id().equals(workerId)).findFirst();
+      if (listed.isEmpty() && timeout != null) {
+        json.printResult(worker, result -> "Worker " + result.id() + " has left");
+        return ExitCode.SUCCESS.getValue();
+      }
       absence = listed.isPresent() ? Duration.ZERO : absence.plus(POLL_INTERVAL);
       worker = listed.orElse(worker);
     }

@@ -163,9 +163,9 @@ public final class ApiClient {
     return List.of(sendRequest("GET", "/workers", null, WorkerView[].class));
   }
 
-  public WorkerView drainWorker(String workerId, boolean draining) {
+  public WorkerView drainWorker(String workerId, boolean draining, @Nullable Long withinMillis) {
     String path = "/workers/" + encodeSegment(workerId) + "/drain";
-    return sendRequest("PUT", path, new DrainChange(draining), WorkerView.class);
+    return sendRequest("PUT", path, new DrainChange(draining, withinMillis), WorkerView.class);
   }
 
   public IssuedToken issueToken(TokenRequest request) {

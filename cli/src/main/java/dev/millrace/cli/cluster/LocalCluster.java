@@ -234,6 +234,13 @@ final class LocalCluster {
     }
   }
 
+  /** Like {@link #stopAllNodes}, with an orderly exit of the workers too. */
+  void terminateAllNodes() throws IOException {
+    DetachedProcesses.stopProcesses(
+        findProcesses(directory.listNodes(spec, NodeRole.COORDINATOR, NodeRole.WORKER)));
+    stopAllNodes();
+  }
+
   void stopAllNodes() throws IOException {
     stopNodes(directory.listNodes(spec, NodeRole.COORDINATOR, NodeRole.WORKER));
     stopNodes(directory.listStorageNodes(spec));
@@ -243,6 +250,9 @@ final class LocalCluster {
     List<ProcessHandle> processes = findProcesses(nodes);
     if (!processes.isEmpty()) {
       List<ProcessHandle> executors = DetachedProcesses.listChildren(processes);
+      // After SIGTERM, a worker with an active job would wait for a coordinator.
+      DetachedProcesses.killProcesses(
+          findProcesses(nodes.stream().filter(node -> node.role() == NodeRole.WORKER).toList()));
       DetachedProcesses.stopProcesses(processes);
       DetachedProcesses.killProcesses(executors);
     }

@@ -93,7 +93,7 @@ public final class TemporaryCluster implements AutoCloseable {
   /** Stops the nodes with an orderly JVM exit, which {@link #close} does not wait for. */
   public synchronized void stopNodes() throws IOException {
     stopped = true;
-    cluster.stopAllNodes();
+    cluster.terminateAllNodes();
   }
 
   private synchronized void startNodes() {

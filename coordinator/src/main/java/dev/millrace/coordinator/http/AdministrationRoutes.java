@@ -47,12 +47,17 @@ final class AdministrationRoutes {
   }
 
   private Reply drainWorker(ApiRequest request) throws IOException {
-    boolean draining =
-        ApiException.requireField("draining", request.parseBody(DrainChange.class).draining());
+    DrainChange change = request.parseBody(DrainChange.class);
+    boolean draining = ApiException.requireField("draining", change.draining());
+    Long withinMillis = change.withinMillis();
+    if (withinMillis != null && (!draining || withinMillis < 0 || withinMillis > Integer.MAX_VALUE)) {
+      throw new ApiException(
+          ErrorCode.INVALID, "withinMillis requires draining=true, and must be from 0 to 24 days");
+    }
     WorkerView worker =
         service.call(
             request.addIdempotencyKey(
-                new Request.DrainWorker(request.caller(), request.pathVariable(), draining)));
+                new Request.DrainWorker(request.caller(), request.pathVariable(), draining, withinMillis)));
     LOG.info(
         "User {} set draining={} on worker {}", request.caller().user(), draining, worker.id());
     return Reply.ofJson(worker);

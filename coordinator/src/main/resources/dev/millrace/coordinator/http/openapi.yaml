@@ -386,6 +386,7 @@ components:
       additionalProperties: false
       properties:
         draining: {type: boolean}
+        withinMillis: {type: integer, format: int64, minimum: 0, description: "The worker exits within this time, as after SIGTERM"}
     ErrorCode:
       type: string
       enum: [INVALID, UNAUTHENTICATED, FORBIDDEN, NOT_FOUND, METHOD_NOT_ALLOWED, CONFLICT, SUPERSEDED, TOO_LARGE, QUEUE_FULL, INTERNAL, NOT_LEADER, UNAVAILABLE]

@@ -144,7 +144,7 @@ class HttpApiTest {
     assertThat(api.sendRequest(token, "DELETE", TOKENS + "/" + issued.id(), null).status())
         .isEqualTo(403);
     assertThat(
-            api.sendRequest(token, "PUT", "/api/v1/workers/w/drain", new DrainChange(true))
+            api.sendRequest(token, "PUT", "/api/v1/workers/w/drain", new DrainChange(true, null))
                 .status())
         .isEqualTo(403);
   }

@@ -1,5 +1,6 @@
 package dev.millrace.protocol.config;
 
+import java.time.Duration;
 import static dev.millrace.protocol.config.ConfigKey.ofBytes;
 import static dev.millrace.protocol.config.ConfigKey.ofFlag;
 import static dev.millrace.protocol.config.ConfigKey.ofInteger;
@@ -86,6 +87,10 @@ public final class ConfigKeys {
   /** Whether the machine may be taken away at any time, as a spot instance may. */
   public static final ConfigKey<Boolean> WORKER_RECLAIMABLE =
       registerKey(ofFlag("worker.reclaimable"));
+
+  /** How long a worker may stay after SIGTERM. */
+  public static final ConfigKey<Duration> WORKER_DECOMMISSION_TIMEOUT =
+      registerKey(new ConfigKey<>("worker.decommission-timeout", "25s", Durations::parseDuration));
 
   public static final ConfigKey<Path> WORKER_DATA_DIRECTORY =
       registerKey(ofPath("worker.data-directory"));

@@ -1,5 +1,9 @@
 package dev.millrace.worker.core;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import dev.millrace.protocol.message.Decommission;
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import dev.millrace.protocol.PartitionGroups;
 import dev.millrace.protocol.message.ArtifactRequest;
@@ -34,6 +38,7 @@ public final class WorkerCore {
   private static final int DEFAULT_HEARTBEAT_INTERVAL_MILLIS = 200;
 
   private final Register identity;
+  private final EventTime time;
   private final Installer installer;
   private final Shuffle shuffle;
   private final HeartbeatTransfers transfers = new HeartbeatTransfers();
@@ -46,6 +51,10 @@ public final class WorkerCore {
   private final LocationRelay locationRelay;
   private int heartbeatIntervalMillis = DEFAULT_HEARTBEAT_INTERVAL_MILLIS;
   private long startedAttemptCount;
+
+  /** When the process must exit, or null if it has had no notice. */
+  private @Nullable Long departureNanos;
+
   private List<TransferTotal> measuredDiskReads = List.of();
 
   /**
@@ -53,6 +62,7 @@ public final class WorkerCore {
    */
   public WorkerCore(Register identity, Environment environment) {
     this.identity = identity;
+    time = environment.time();
     installer = environment.installer();
     shuffle = environment.shuffle();
     link = new LeaderLink(environment.time());
@@ -85,6 +95,22 @@ public final class WorkerCore {
     return heartbeatIntervalMillis;
   }
 
+  /** Tells the leader that this worker exits within {@code timeoutMillis}, or earlier if it must. */
+  public void startDecommission(long timeoutMillis) {
+    long deadlineNanos = time.getNanos() + MILLISECONDS.toNanos(Math.min(timeoutMillis, Integer.MAX_VALUE));
+    if (departureNanos == null || deadlineNanos < departureNanos) {
+      departureNanos = deadlineNanos;
+      link.send(WorkerMessage.newBuilder().setDecommission(buildNotice(deadlineNanos)));
+    }
+  }
+
+  /** Returns whether the notice ends before the next heartbeat, or no leader can need this worker. */
+  public boolean shouldExit() {
+    return departureNanos != null
+        && (buildNotice(departureNanos).getRemainingMillis() < heartbeatIntervalMillis
+            || (link.isLeaderNeeded() && jobs.listJobKeys().isEmpty()));
+  }
+
   /** Sends a registration on a new connection. */
   public void addConnection(Connection connection, String clusterId) {
     Register.Builder registration =
@@ -92,6 +118,9 @@ public final class WorkerCore {
             .setClusterId(clusterId)
             .setStartedAttemptCount(startedAttemptCount)
             .addAllJobs(jobs.listJobKeys());
+    if (departureNanos != null) {
+      registration.setDecommission(buildNotice(departureNanos));
+    }
     for (LocalGroup group : attempts.listGroupsInSlotOrder()) {
       List<AttemptId> ids = group.listRunningMembers().stream().map(LocalAttempt::getId).toList();
       registration.addAllRunning(ids);
@@ -158,6 +187,7 @@ public final class WorkerCore {
         }
       }
       case CHANGE_REPLICA_HOSTS -> attempts.changeReplicaHosts(message.getChangeReplicaHosts());
+      case DECOMMISSION -> startDecommission(message.getDecommission().getRemainingMillis());
       case REGISTERED, REFUSED, BODY_NOT_SET -> {}
     }
     return true;
@@ -205,6 +235,11 @@ public final class WorkerCore {
     jobs.retryDeletions(elapsedMillis);
     jobs.startDeferredDiskWork();
     return heartbeat.getAttemptsCount();
+  }
+
+  private Decommission buildNotice(long deadlineNanos) {
+    long remainingMillis = NANOSECONDS.toMillis(deadlineNanos - time.getNanos());
+    return Decommission.newBuilder().setRemainingMillis(Math.max(0, remainingMillis)).build();
   }
 
   private void startAttempt(StartAttempt start) {

@@ -1,5 +1,6 @@
 package dev.millrace.worker.daemon;
 
+import java.time.Duration;
 import dev.millrace.protocol.config.HostPort;
 import dev.millrace.protocol.message.ArtifactRequest;
 import dev.millrace.protocol.message.DiskActivity;
@@ -99,10 +100,16 @@ public final class WorkerDaemon implements AutoCloseable {
     link.start(coordinators, keys);
   }
 
-  /** Runs until {@link #close}, or throws if the data directory belongs to another cluster. */
+  public void startDecommission(Duration timeout) {
+    events.runEvent(() -> core.startDecommission(timeout.toMillis()));
+  }
+
+  /**
+   * Runs until {@link #close} or the end of a decommission, or throws if the data directory belongs to another cluster.
+   */
   public void sendHeartbeats() throws IOException {
     DiskActivityMeter diskMeter = new DiskActivityMeter(disks);
-    for (long count = 1; !closed; count++) {
+    for (long count = 1; !closed && !events.callEvent(core::shouldExit); count++) {
       int intervalMillis = events.callEvent(core::getHeartbeatIntervalMillis);
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(intervalMillis));
       link.checkCluster();

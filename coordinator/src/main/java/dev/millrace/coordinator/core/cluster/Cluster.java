@@ -249,6 +249,13 @@ public final class Cluster {
     reindexWorker(worker);
   }
 
+  /** Nothing waits for the return of a worker that has announced its departure. */
+  public void announceDeparture(Worker worker, long remainingMillis) {
+    worker.setDepartureMillis(clock.getActiveMillis() + remainingMillis);
+    absentWorkers.remove(worker);
+    reindexWorker(worker);
+  }
+
   private void updateDraining(Worker worker, boolean isDraining) {
     if (!isDraining) {
       drainingRegistrationCounts.remove(worker.getId());
@@ -261,7 +268,7 @@ public final class Cluster {
   }
 
   private void markAbsent(Worker worker) {
-    if (drainingRegistrationCounts.getOrDefault(worker.getId(), 0) <= MAX_DRAINING_REGISTRATIONS) {
+    if (!worker.hasAnnouncedDeparture() && drainingRegistrationCounts.getOrDefault(worker.getId(), 0) <= MAX_DRAINING_REGISTRATIONS) {
       absentWorkers.putLast(worker, clock.getActiveMillis());
     }
   }

@@ -38,6 +38,9 @@ public final class Worker extends Attachable {
   private boolean isConnected = true;
   private boolean isDraining;
 
+  /** When it has announced to exit at the latest. */
+  private long departureMillis = Long.MAX_VALUE;
+
   /** It has missed several heartbeats, but has not timed out yet. */
   private boolean isSilent;
 
@@ -117,7 +120,15 @@ public final class Worker extends Attachable {
 
   /** Returns whether it is about to leave, and therefore hands over its shuffle files. */
   public boolean isDecommissioning() {
-    return isDraining;
+    return isDraining();
+  }
+
+  public long getDepartureMillis() {
+    return departureMillis;
+  }
+
+  public boolean hasAnnouncedDeparture() {
+    return departureMillis != Long.MAX_VALUE;
   }
 
   public ShuffleSource getSource() {
@@ -145,7 +156,7 @@ public final class Worker extends Attachable {
   }
 
   public boolean isDraining() {
-    return isDraining;
+    return isDraining || hasAnnouncedDeparture();
   }
 
   public boolean isSilent() {
@@ -182,7 +193,7 @@ public final class Worker extends Attachable {
 
   /** Returns whether it may be given attempts at all. */
   public boolean isUsable() {
-    return isConnected && !isDraining && !isSilent;
+    return isConnected && !isDraining() && !isSilent;
   }
 
   public boolean isHealthy() {
@@ -258,7 +269,7 @@ public final class Worker extends Attachable {
     WorkerView.State state = isSuspect() ? WorkerView.State.SUSPECT : WorkerView.State.HEALTHY;
     if (!isConnected) {
       state = WorkerView.State.LOST;
-    } else if (isDraining) {
+    } else if (isDraining()) {
       boolean isDrained = assignedSlotCount == 0 && outputCount == 0;
       state = isDrained ? WorkerView.State.DRAINED : WorkerView.State.DRAINING;
     }
@@ -326,6 +337,10 @@ public final class Worker extends Attachable {
 
   void setDraining(boolean draining) {
     isDraining = draining;
+  }
+
+  void setDepartureMillis(long millis) {
+    departureMillis = millis;
   }
 
   void addSilence(long silenceMillis) {

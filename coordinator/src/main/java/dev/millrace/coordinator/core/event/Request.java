@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.event;
 
+import org.jspecify.annotations.Nullable;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.ClusterMetrics;
 import dev.millrace.coordinator.core.view.JobReport;
@@ -61,9 +62,16 @@ public sealed interface Request<T> {
 
   record ListWorkers() implements Request<List<WorkerView>> {}
 
-  /** Stops or resumes assignments to a worker. Requires an administrator. */
-  record DrainWorker(Caller caller, String workerId, boolean draining)
-      implements Request<WorkerView> {}
+  /**
+   * Stops or resumes assignments to a worker, which also exits if {@code withinMillis} is given.
+   * Requires an administrator.
+   */
+  record DrainWorker(Caller caller, String workerId, boolean draining, @Nullable Long withinMillis)
+      implements Request<WorkerView> {
+    public DrainWorker(Caller caller, String workerId, boolean draining) {
+      this(caller, workerId, draining, null);
+    }
+  }
 
   record GetMetrics() implements Request<ClusterMetrics> {}
 

@@ -222,6 +222,9 @@ public final class RequestHandler {
                       .setDraining(request.draining())));
       scheduler.onDrainChanged(request.workerId(), state.isDraining(request.workerId()));
     }
+    if (request.withinMillis() != null && state.isDraining(request.workerId())) {
+      scheduler.decommissionWorker(request.workerId(), request.withinMillis());
+    }
     return requireNonNull(scheduler.findWorker(request.workerId()));
   }
 

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.recovery;
 
+import java.util.function.Predicate;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.Job;
@@ -38,9 +39,10 @@ public final class FailoverGrace {
   }
 
   /** Requires a job that was added with {@link Job.Hold#ALL_TASKS}. */
-  public void addJob(Job job) {
+  public void addJob(Job job, Predicate<String> hasDeparted) {
     Stream.of(job.getMaps(), job.getReduces())
         .flatMap(stage -> stage.getWinners().streamWinners())
+        .filter(winner -> !hasDeparted.test(winner.getWorkerId()))
         .forEach(winner -> absentWorkerIds.add(winner.getWorkerId()));
   }
 

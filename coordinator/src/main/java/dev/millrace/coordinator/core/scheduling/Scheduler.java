@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.scheduling;
 
+import dev.millrace.coordinator.core.recovery.DecommissionPolicy;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.HostEstimator;
 import dev.millrace.coordinator.core.cluster.LivenessMonitor;
@@ -83,6 +84,7 @@ public final class Scheduler {
   private final BackupPolicy backups;
   private final SlowSourcePolicy slowSources;
   private final FailoverGrace grace;
+  private final DecommissionPolicy decommissions;
   private final JobQueue queue;
   private final SharedScans scans = new SharedScans();
   private final TaskAssigner assigner;
@@ -114,6 +116,7 @@ public final class Scheduler {
     slowSources = new SlowSourcePolicy(cluster, liveness, graph, catalog, gate);
     diskSpace = new DiskSpacePolicy(outbox, clock, cluster, graph, catalog);
     grace = new FailoverGrace(config, clock, graph, gate);
+    decommissions = new DecommissionPolicy(state, outbox, clock, cluster, graph, catalog);
     queue = new JobQueue(clock, cluster);
     assigner = new TaskAssigner(clock, cluster, estimator, graph, queue, scans, sampler);
     membership = new WorkerMembership(state, outbox, cluster, liveness, graph, catalog);
@@ -132,7 +135,7 @@ public final class Scheduler {
     catalog.addJob(job);
     scans.addJob(job);
     if (recovered) {
-      grace.addJob(job);
+      grace.addJob(job, decommissions::hasDeparted);
       retries.addRecoveredJob(job);
     } else {
       unusableWorkers.addSubmittedJob(job);
@@ -179,6 +182,14 @@ public final class Scheduler {
     }
   }
 
+  /** Tells a connected worker to exit within {@code timeoutMillis}. */
+  public void decommissionWorker(String workerId, long timeoutMillis) {
+    Worker worker = cluster.findWorker(workerId);
+    if (worker != null) {
+      DecommissionPolicy.requestDeparture(worker, timeoutMillis);
+    }
+  }
+
   public void onMessage(long connectionId, WorkerMessage message) {
     isPassDue |= !message.hasHeartbeat();
     Worker worker = cluster.findByConnection(connectionId);
@@ -190,6 +201,7 @@ public final class Scheduler {
               : null;
       if (admitted != null) {
         inventories.adoptInventory(admitted, message.getRegister());
+        decommissions.onRegistration(admitted, message.getRegister());
         grace.onRegistration(admitted);
         hasNewWorkers = true;
       }
@@ -203,6 +215,7 @@ public final class Scheduler {
       case OUTPUT_LOST -> catalog.onOutputLost(worker, message.getOutputLost());
       case SHUFFLE_FILE_WRITTEN -> catalog.onFileWritten(worker, message.getShuffleFileWritten());
       case LOCATION_REQUEST -> catalog.onLocationRequest(worker, message.getLocationRequest());
+      case DECOMMISSION -> decommissions.onNotice(worker, message.getDecommission());
       // A repeated registration is stale, and the server handles the others.
       case REGISTER,
           INVENTORY_PART,
@@ -354,6 +367,7 @@ public final class Scheduler {
     gate.reviewWork();
     backups.checkSilentWorkers();
     catalog.replicateFiles();
+    decommissions.checkWorkers();
     slowSources.checkSources();
     diskSpace.updateReservations();
     queue.refreshTimedRanks();

@@ -104,15 +104,18 @@ final class WorkerMembership {
 
   /** Marks a worker's attempts and outputs as lost. A later registration restores them. */
   void removeWorker(Worker worker, String cause) {
-    String message = "Worker " + worker.getId() + " was lost: " + cause;
-    outbox.logWarning(message);
+    boolean isLost = !worker.hasAnnouncedDeparture();
+    String message = "Worker " + worker.getId() + (isLost ? " was lost: " + cause : " has left");
+    outbox.emitCommand(new Command.LogDiagnostic(isLost, message));
     cluster.removeWorker(worker);
     liveness.removeWorker(worker);
     List<Job> jobs = graph.listJobWorkers(worker).stream().map(JobWorker::getJob).toList();
     graph.removeWorker(worker, message);
     catalog.removeWorker(worker, jobs, message);
-    lostCount++;
-    lostWorkers.put(worker.getId(), worker.toView(0, cause));
+    if (isLost) {
+      lostCount++;
+      lostWorkers.put(worker.getId(), worker.toView(0, cause));
+    }
     if (lostWorkers.size() > MAX_LOST_WORKER_VIEWS) {
       lostWorkers.pollFirstEntry();
     }

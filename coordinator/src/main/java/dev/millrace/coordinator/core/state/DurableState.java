@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.core.state;
 
+import dev.millrace.protocol.log.DepartureChanged;
+import java.util.SequencedSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything that a successor learns from the log. */
 public final class DurableState {
+  private static final int MAX_DEPARTED_WORKER_COUNT = 10_000;
+
   private final Map<JobKey, JobLedger> jobsByKey = new LinkedHashMap<>();
   private final Map<String, JobLedger> jobsById = new HashMap<>();
   private final OutputReservations reservations = new OutputReservations();
@@ -30,6 +34,7 @@ public final class DurableState {
   private final Map<String, TokenIssued> tokensById = new LinkedHashMap<>();
   private final Map<String, TokenIssued> tokensByHash = new HashMap<>();
   private final Set<String> drainingWorkerIds = new LinkedHashSet<>();
+  private final SequencedSet<String> departedWorkerIds = new LinkedHashSet<>();
   private final Map<JobKey, UnownedStaging> unownedStaging = new LinkedHashMap<>();
   private LeaderElected leader = LeaderElected.getDefaultInstance();
   private ClusterSize clusterSize = ClusterSize.getDefaultInstance();
@@ -88,6 +93,7 @@ public final class DurableState {
           drainingWorkerIds.remove(record.getDrainChanged().getWorkerId());
         }
       }
+      case DEPARTURE_CHANGED -> changeDeparture(record.getDepartureChanged());
       case REQUESTS_RECORDED ->
           requests.addRequests(
               record.getRequestsRecorded().getUser(),
@@ -105,6 +111,16 @@ public final class DurableState {
       jobsByKey.values().forEach(job -> job.setFirstAttemptNumber(elected.getFirstAttemptNumber()));
     }
     leader = elected;
+  }
+
+  private void changeDeparture(DepartureChanged change) {
+    departedWorkerIds.remove(change.getWorkerId());
+    if (change.getDeparted()) {
+      departedWorkerIds.add(change.getWorkerId());
+    }
+    if (departedWorkerIds.size() > MAX_DEPARTED_WORKER_COUNT) {
+      departedWorkerIds.removeFirst();
+    }
   }
 
   private void addJob(JobLedger job) {
@@ -167,6 +183,11 @@ public final class DurableState {
           LogRecord.newBuilder()
               .setDrainChanged(DrainChanged.newBuilder().setWorkerId(workerId).setDraining(true)));
     }
+    for (String workerId : departedWorkerIds) {
+      snapshot.addRecord(
+          LogRecord.newBuilder()
+              .setDepartureChanged(DepartureChanged.newBuilder().setWorkerId(workerId).setDeparted(true)));
+    }
     for (UnownedStaging staging : unownedStaging.values()) {
       snapshot.addRecord(LogRecord.newBuilder().setStagingTracked(staging));
     }
@@ -220,6 +241,10 @@ public final class DurableState {
 
   public @Nullable TokenIssued findTokenByHash(String secretSha256) {
     return tokensByHash.get(secretSha256);
+  }
+
+  public boolean hasDeparted(String workerId) {
+    return departedWorkerIds.contains(workerId);
   }
 
   public boolean isDraining(String workerId) {
