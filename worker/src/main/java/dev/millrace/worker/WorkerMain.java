@@ -1,8 +1,5 @@
 package dev.millrace.worker;
 
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
-import java.time.Duration;
 import dev.millrace.protocol.config.ConfigException;
 import dev.millrace.protocol.config.ConfigKey;
 import dev.millrace.protocol.config.ConfigKeys;
@@ -11,6 +8,9 @@ import dev.millrace.protocol.config.UserPaths;
 import dev.millrace.protocol.security.ClusterKeys;
 import dev.millrace.storage.IoErrors;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -94,8 +94,8 @@ public final class WorkerMain {
   }
 
   /**
-   * Makes SIGTERM start a decommission. A shutdown hook would run beside those that close the storage
-   * clients, and javac warns about each direct use of {@code sun.misc.Signal}.
+   * Makes SIGTERM start a decommission. A shutdown hook would run beside those that close the
+   * storage clients, and javac warns about each direct use of {@code sun.misc.Signal}.
    */
   private static void handleTermination(WorkerServer server) {
     InvocationHandler handler =
@@ -112,7 +112,8 @@ public final class WorkerMain {
           .invoke(
               null,
               signalType.getConstructor(String.class).newInstance("TERM"),
-              Proxy.newProxyInstance(WorkerMain.class.getClassLoader(), new Class<?>[] {handlerType}, handler));
+              Proxy.newProxyInstance(
+                  WorkerMain.class.getClassLoader(), new Class<?>[] {handlerType}, handler));
     } catch (ReflectiveOperationException e) {
       LoggerFactory.getLogger(WorkerMain.class).warn("SIGTERM will end this worker at once", e);
     }

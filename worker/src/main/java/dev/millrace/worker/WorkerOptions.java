@@ -1,10 +1,10 @@
 package dev.millrace.worker;
 
-import java.time.Duration;
 import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.protocol.config.HostPort;
 import dev.millrace.protocol.config.NodeConfig;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package dev.millrace.worker;
 
-import java.time.Duration;
 import dev.millrace.protocol.BuildId;
 import dev.millrace.protocol.config.ByteSizes;
 import dev.millrace.protocol.config.ConfigException;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +34,11 @@ public final class WorkerServer implements AutoCloseable {
   private final WorkerDaemon daemon;
   private final Duration decommissionTimeout;
 
-  private WorkerServer(DataDirectories disks, ShuffleServer shuffleServer, WorkerDaemon daemon, Duration decommissionTimeout) {
+  private WorkerServer(
+      DataDirectories disks,
+      ShuffleServer shuffleServer,
+      WorkerDaemon daemon,
+      Duration decommissionTimeout) {
     this.decommissionTimeout = decommissionTimeout;
     this.disks = disks;
     this.shuffleServer = shuffleServer;
@@ -113,7 +117,10 @@ public final class WorkerServer implements AutoCloseable {
     return new WorkerServer(disks, shuffleServer, daemon, options.decommissionTimeout());
   }
 
-  /** Makes {@link #runUntilClosed} return once nothing depends on this worker, and returns the timeout for that. */
+  /**
+   * Makes {@link #runUntilClosed} return once nothing depends on this worker, and returns the
+   * timeout for that.
+   */
   Duration startDecommission() {
     LOG.info("Decommissioning within {} ms", decommissionTimeout.toMillis());
     daemon.startDecommission(decommissionTimeout);

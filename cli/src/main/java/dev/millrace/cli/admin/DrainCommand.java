@@ -1,10 +1,9 @@
 package dev.millrace.cli.admin;
 
-import dev.millrace.cli.support.DurationConverter;
-import org.jspecify.annotations.Nullable;
 import dev.millrace.cli.client.ApiClient;
 import dev.millrace.cli.cluster.ConnectionOptions;
 import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.DurationConverter;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.JsonOption;
 import dev.millrace.coordinator.core.view.WorkerView;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -51,7 +51,8 @@ public final class DrainCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ApiClient client = connection.createClient();
-    WorkerView worker = client.drainWorker(workerId, !undo, timeout == null ? null : timeout.toMillis());
+    WorkerView worker =
+        client.drainWorker(workerId, !undo, timeout == null ? null : timeout.toMillis());
     Duration absence = Duration.ZERO;
     while (waitUntilDrained
         && !undo

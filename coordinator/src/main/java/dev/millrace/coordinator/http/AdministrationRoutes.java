@@ -50,14 +50,16 @@ final class AdministrationRoutes {
     DrainChange change = request.parseBody(DrainChange.class);
     boolean draining = ApiException.requireField("draining", change.draining());
     Long withinMillis = change.withinMillis();
-    if (withinMillis != null && (!draining || withinMillis < 0 || withinMillis > Integer.MAX_VALUE)) {
+    if (withinMillis != null
+        && (!draining || withinMillis < 0 || withinMillis > Integer.MAX_VALUE)) {
       throw new ApiException(
           ErrorCode.INVALID, "withinMillis requires draining=true, and must be from 0 to 24 days");
     }
     WorkerView worker =
         service.call(
             request.addIdempotencyKey(
-                new Request.DrainWorker(request.caller(), request.pathVariable(), draining, withinMillis)));
+                new Request.DrainWorker(
+                    request.caller(), request.pathVariable(), draining, withinMillis)));
     LOG.info(
         "User {} set draining={} on worker {}", request.caller().user(), draining, worker.id());
     return Reply.ofJson(worker);

@@ -1,6 +1,5 @@
 package dev.millrace.protocol.config;
 
-import java.time.Duration;
 import static dev.millrace.protocol.config.ConfigKey.ofBytes;
 import static dev.millrace.protocol.config.ConfigKey.ofFlag;
 import static dev.millrace.protocol.config.ConfigKey.ofInteger;
@@ -9,6 +8,7 @@ import static dev.millrace.protocol.config.ConfigKey.ofPort;
 import static dev.millrace.protocol.config.ConfigKey.ofText;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

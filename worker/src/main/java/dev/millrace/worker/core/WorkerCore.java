@@ -1,9 +1,8 @@
 package dev.millrace.worker.core;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import dev.millrace.protocol.message.Decommission;
-import org.jspecify.annotations.Nullable;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.google.protobuf.ByteString;
 import dev.millrace.protocol.PartitionGroups;
 import dev.millrace.protocol.message.ArtifactRequest;
@@ -11,6 +10,7 @@ import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.Decommission;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.DiskActivity;
 import dev.millrace.protocol.message.FailureCause;
@@ -29,6 +29,7 @@ import dev.millrace.protocol.message.WriteShuffleFile;
 import dev.millrace.worker.disk.JobPaths;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out the leader's commands, and reports this worker's state to it. Its methods, and the
@@ -95,16 +96,21 @@ public final class WorkerCore {
     return heartbeatIntervalMillis;
   }
 
-  /** Tells the leader that this worker exits within {@code timeoutMillis}, or earlier if it must. */
+  /**
+   * Tells the leader that this worker exits within {@code timeoutMillis}, or earlier if it must.
+   */
   public void startDecommission(long timeoutMillis) {
-    long deadlineNanos = time.getNanos() + MILLISECONDS.toNanos(Math.min(timeoutMillis, Integer.MAX_VALUE));
+    long deadlineNanos =
+        time.getNanos() + MILLISECONDS.toNanos(Math.min(timeoutMillis, Integer.MAX_VALUE));
     if (departureNanos == null || deadlineNanos < departureNanos) {
       departureNanos = deadlineNanos;
       link.send(WorkerMessage.newBuilder().setDecommission(buildNotice(deadlineNanos)));
     }
   }
 
-  /** Returns whether the notice ends before the next heartbeat, or no leader can need this worker. */
+  /**
+   * Returns whether the notice ends before the next heartbeat, or no leader can need this worker.
+   */
   public boolean shouldExit() {
     return departureNanos != null
         && (buildNotice(departureNanos).getRemainingMillis() < heartbeatIntervalMillis

@@ -1,6 +1,5 @@
 package dev.millrace.worker.daemon;
 
-import java.time.Duration;
 import dev.millrace.protocol.config.HostPort;
 import dev.millrace.protocol.message.ArtifactRequest;
 import dev.millrace.protocol.message.DiskActivity;
@@ -19,6 +18,7 @@ import dev.millrace.worker.disk.UserDirectories;
 import dev.millrace.worker.process.ExecutorLauncher;
 import dev.millrace.worker.process.HeapTrimmer;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -105,7 +105,8 @@ public final class WorkerDaemon implements AutoCloseable {
   }
 
   /**
-   * Runs until {@link #close} or the end of a decommission, or throws if the data directory belongs to another cluster.
+   * Runs until {@link #close} or the end of a decommission, or throws if the data directory belongs
+   * to another cluster.
    */
   public void sendHeartbeats() throws IOException {
     DiskActivityMeter diskMeter = new DiskActivityMeter(disks);

@@ -268,7 +268,9 @@ public final class Cluster {
   }
 
   private void markAbsent(Worker worker) {
-    if (!worker.hasAnnouncedDeparture() && drainingRegistrationCounts.getOrDefault(worker.getId(), 0) <= MAX_DRAINING_REGISTRATIONS) {
+    if (!worker.hasAnnouncedDeparture()
+        && drainingRegistrationCounts.getOrDefault(worker.getId(), 0)
+            <= MAX_DRAINING_REGISTRATIONS) {
       absentWorkers.putLast(worker, clock.getActiveMillis());
     }
   }

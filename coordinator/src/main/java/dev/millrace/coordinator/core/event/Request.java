@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core.event;
 
-import org.jspecify.annotations.Nullable;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.ClusterMetrics;
 import dev.millrace.coordinator.core.view.JobReport;
@@ -14,6 +13,7 @@ import dev.millrace.protocol.message.JobRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's request. A change is answered once it is durable. A query is answered at once, and

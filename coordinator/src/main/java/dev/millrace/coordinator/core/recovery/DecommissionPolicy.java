@@ -36,7 +36,12 @@ public final class DecommissionPolicy {
   private final Set<Worker> departingWorkers = new LinkedHashSet<>();
 
   public DecommissionPolicy(
-      DurableState state, Outbox outbox, LogicalClock clock, Cluster cluster, TaskGraph graph, MapOutputTracker catalog) {
+      DurableState state,
+      Outbox outbox,
+      LogicalClock clock,
+      Cluster cluster,
+      TaskGraph graph,
+      MapOutputTracker catalog) {
     this.state = state;
     this.outbox = outbox;
     this.clock = clock;
@@ -64,7 +69,8 @@ public final class DecommissionPolicy {
   }
 
   public void onNotice(Worker worker, Decommission notice) {
-    cluster.announceDeparture(worker, Math.clamp(notice.getRemainingMillis(), 0, Integer.MAX_VALUE));
+    cluster.announceDeparture(
+        worker, Math.clamp(notice.getRemainingMillis(), 0, Integer.MAX_VALUE));
     departingWorkers.add(worker);
     logDeparture(worker, true);
   }
@@ -97,7 +103,8 @@ public final class DecommissionPolicy {
     }
     // The last member is first, so that the worker starts no waiting one.
     for (Attempt attempt : members.subList(keptCount, members.size()).reversed()) {
-      graph.cancelAttempt(attempt, AttemptState.CANCELLED, "Its worker leaves before it can finish");
+      graph.cancelAttempt(
+          attempt, AttemptState.CANCELLED, "Its worker leaves before it can finish");
     }
   }
 
@@ -126,7 +133,9 @@ public final class DecommissionPolicy {
       outbox.appendRecord(
           LogRecord.newBuilder()
               .setDepartureChanged(
-                  DepartureChanged.newBuilder().setWorkerId(worker.getId()).setDeparted(hasDeparted)));
+                  DepartureChanged.newBuilder()
+                      .setWorkerId(worker.getId())
+                      .setDeparted(hasDeparted)));
     }
   }
 }

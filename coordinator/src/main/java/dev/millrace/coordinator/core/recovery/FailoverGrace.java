@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core.recovery;
 
-import java.util.function.Predicate;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.Job;
@@ -9,6 +8,7 @@ import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**

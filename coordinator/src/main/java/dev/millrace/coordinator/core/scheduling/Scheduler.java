@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core.scheduling;
 
-import dev.millrace.coordinator.core.recovery.DecommissionPolicy;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.HostEstimator;
 import dev.millrace.coordinator.core.cluster.LivenessMonitor;
@@ -16,6 +15,7 @@ import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.graph.Timeline;
 import dev.millrace.coordinator.core.recovery.BackupPolicy;
+import dev.millrace.coordinator.core.recovery.DecommissionPolicy;
 import dev.millrace.coordinator.core.recovery.DiskSpacePolicy;
 import dev.millrace.coordinator.core.recovery.FailoverGrace;
 import dev.millrace.coordinator.core.recovery.FetchFailurePolicy;

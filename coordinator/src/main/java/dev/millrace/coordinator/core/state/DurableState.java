@@ -1,11 +1,10 @@
 package dev.millrace.coordinator.core.state;
 
-import dev.millrace.protocol.log.DepartureChanged;
-import java.util.SequencedSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.millrace.protocol.log.ClusterSize;
+import dev.millrace.protocol.log.DepartureChanged;
 import dev.millrace.protocol.log.DrainChanged;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.LeaderElected;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -186,7 +186,8 @@ public final class DurableState {
     for (String workerId : departedWorkerIds) {
       snapshot.addRecord(
           LogRecord.newBuilder()
-              .setDepartureChanged(DepartureChanged.newBuilder().setWorkerId(workerId).setDeparted(true)));
+              .setDepartureChanged(
+                  DepartureChanged.newBuilder().setWorkerId(workerId).setDeparted(true)));
     }
     for (UnownedStaging staging : unownedStaging.values()) {
       snapshot.addRecord(LogRecord.newBuilder().setStagingTracked(staging));

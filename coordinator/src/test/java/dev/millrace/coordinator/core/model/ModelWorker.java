@@ -10,6 +10,7 @@ import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptGroup;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.Decommission;
 import dev.millrace.protocol.message.DiskActivity;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.GroupMember;
@@ -97,6 +98,7 @@ public final class ModelWorker {
   private boolean alive = true;
   private long startedAttemptCount;
   private long incarnation;
+  private long departureMillis = Long.MAX_VALUE;
   private long connectionId = -1;
   private int heartbeatIntervalMillis = 200;
   private long nextHeartbeatMillis;
@@ -121,10 +123,27 @@ public final class ModelWorker {
   public void killProcess() {
     closeConnection();
     alive = false;
+    departureMillis = Long.MAX_VALUE;
     attempts.clear();
     writtenBytesByCommand.clear();
     warmJobs.clear();
     startedAttemptCount = 0;
+  }
+
+  /** Reacts as to SIGTERM, with a {@code worker.decommission-timeout} of {@code timeoutMillis}. */
+  public void startDecommission(long timeoutMillis) {
+    departureMillis = Math.min(departureMillis, cluster.getNowMillis() + timeoutMillis);
+    sendMessage(WorkerMessage.newBuilder().setDecommission(buildNotice()));
+  }
+
+  private Decommission buildNotice() {
+    return Decommission.newBuilder()
+        .setRemainingMillis(departureMillis - cluster.getNowMillis())
+        .build();
+  }
+
+  public boolean isAlive() {
+    return alive;
   }
 
   public void restartProcess(boolean keepDisk) {
@@ -294,6 +313,9 @@ public final class ModelWorker {
   }
 
   void advanceTime(int stepMillis) {
+    if (cluster.getNowMillis() >= departureMillis) {
+      killProcess();
+    }
     if (!isServing()) {
       return;
     }
@@ -470,6 +492,9 @@ public final class ModelWorker {
                     .addAllGroups(listGroups())
                     .addAllFinished(finished.values())
                     .addAllJobs(jobs)));
+    if (departureMillis != Long.MAX_VALUE) {
+      sendMessage(WorkerMessage.newBuilder().setDecommission(buildNotice()));
+    }
   }
 
   private void handleMessage(CoordinatorMessage message) {
@@ -494,6 +519,7 @@ public final class ModelWorker {
             .forEach(attempt -> attempt.setReplicaHosts(change.getReplicaHostsList()));
       }
       case WRITE_SHUFFLE_FILE -> startWrite(message.getWriteShuffleFile());
+      case DECOMMISSION -> startDecommission(message.getDecommission().getRemainingMillis());
       case LOCATION_HINT -> applyHint(message.getLocationHint());
       case LOCATION_DELTA -> applyDelta(message.getLocationDelta());
       case REMOVE_JOB -> {
