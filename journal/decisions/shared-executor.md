@@ -19,6 +19,9 @@ Four cores, one build, two alternating runs. The unshared variants ran a job tha
 
 Fewer executors save CPU, but lengthen every job that could have used the cores. Sharing by itself, on 12 cores, took the first job from 23.8 / 2.2 (twice) to 12.1 / 1.44 and 15.5 / 1.65.
 
+With everything below and default settings, `bench/cpu/compare.py` on 12 cores gave 4.07 (3.95 to 4.18) / 0.69 (0.62 to 0.70) in three verified runs, which is 1.87 times DuckDB's CPU.
+The earlier build took 21.9 (21.6 to 23.5) / 2.02. That gain includes other work on the record path, and needs a worker that has been idle for its warm-up.
+
 ## Design
 
 - **One mechanism.** An executor has a capacity of one or of all slots. A heap above 30 GiB would lose compressed pointers and the start-up cache, so a larger worker has several.
