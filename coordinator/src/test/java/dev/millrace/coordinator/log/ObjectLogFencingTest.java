@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ObjectLogFencingTest {
   private static final int SEED_COUNT = Integer.getInteger("fencing.seedCount", 1_000);
   private static final int MAX_MUTANT_SEED_COUNT = 50_000;
-  private static final int NODE_COUNT = 4;
+  private static final int COORDINATOR_COUNT = 4;
   private static final int STEP_COUNT = 1_500;
 
   @Test
@@ -62,7 +62,7 @@ class ObjectLogFencingTest {
     private final Random random;
     private final LogStore store;
     private final List<Semaphore> turns = new ArrayList<>();
-    private final int[] resumeSteps = new int[NODE_COUNT];
+    private final int[] resumeSteps = new int[COORDINATOR_COUNT];
 
     /** The longest sequence that a leader has confirmed or a reader has returned. */
     private final List<ByteString> history = new ArrayList<>();
@@ -82,7 +82,7 @@ class ObjectLogFencingTest {
 
     Optional<Throwable> findViolation() throws InterruptedException {
       List<Thread> threads = new ArrayList<>();
-      for (int index = 0; index < NODE_COUNT; index++) {
+      for (int index = 0; index < COORDINATOR_COUNT; index++) {
         var turn = new Semaphore(0);
         turns.add(turn);
         threads.add(Thread.ofVirtual().start(() -> runNode(turn)));
@@ -172,7 +172,7 @@ class ObjectLogFencingTest {
       if (++stepCount < STEP_COUNT && random.nextInt(6) == 0) {
         Semaphore ownTurn = turns.get(runningIndex);
         resumeSteps[runningIndex] = stepCount + random.nextInt(random.nextBoolean() ? 10 : 300);
-        for (int index = 0; index < NODE_COUNT; index++) {
+        for (int index = 0; index < COORDINATOR_COUNT; index++) {
           runningIndex = resumeSteps[index] < resumeSteps[runningIndex] ? index : runningIndex;
         }
         turns.get(runningIndex).release();
