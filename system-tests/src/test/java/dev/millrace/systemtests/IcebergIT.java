@@ -2,7 +2,6 @@ package dev.millrace.systemtests;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.millrace.protocol.transport.LoopbackPorts;
 import dev.millrace.storage.StoragePath;
@@ -161,7 +160,7 @@ class IcebergIT {
 
   @Test
   void readsTablesThatSparkAndPyicebergWroteToS3() throws Exception {
-    assumeTrue(SeaweedServer.isInstalled(), "SeaweedFS is not installed");
+    SeaweedServer.assumeInstalled();
     Path job =
         Files.writeString(
             directory.resolve("Totals.java"),

@@ -3,7 +3,6 @@ package dev.millrace.storage.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.millrace.protocol.transport.LoopbackPorts;
 import dev.millrace.storage.ConcurrentCalls;
@@ -58,7 +57,7 @@ class S3StorageTest {
 
   @BeforeAll
   static void startServer() throws Exception {
-    assumeTrue(SeaweedServer.isInstalled(), "SeaweedFS is not installed");
+    SeaweedServer.assumeInstalled();
     server = new SeaweedServer(directory, LoopbackPorts::allocatePort);
   }
 

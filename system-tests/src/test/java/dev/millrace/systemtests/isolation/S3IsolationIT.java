@@ -29,7 +29,7 @@ class S3IsolationIT {
   @Test
   void jobHasItsSubmittersKeyAndNeverTheClusters() throws Exception {
     assumeTrue(System.getProperty("user.name").equals("root"), "creating accounts needs root");
-    assumeTrue(SeaweedServer.isInstalled(), "SeaweedFS is not installed");
+    SeaweedServer.assumeInstalled();
     runTool("chmod", "755", directory);
     // The checkout may be in a directory that other users cannot enter.
     Path installation = Files.createDirectory(directory.resolve("installation"));

@@ -1,13 +1,13 @@
 package dev.millrace.systemtests.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.millrace.protocol.transport.LoopbackPorts;
 import dev.millrace.systemtests.SharedCluster;
 import dev.millrace.systemtests.client.Cli;
 import dev.millrace.systemtests.client.CommandResult;
 import dev.millrace.systemtests.cluster.NodeProcess;
+import dev.millrace.testsupport.ExternalPrograms;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -147,7 +147,7 @@ class DeploymentIT {
 
     CommandResult result = Cli.runProcess(new ProcessBuilder("sh", "-c", script));
 
-    assumeTrue(result.exitCode() != 127, "promtool is not installed");
+    ExternalPrograms.assumeInstalled("promtool", result.exitCode() != 127);
     assertThat(result.requireSuccess().stdout()).contains("SUCCESS");
   }
 

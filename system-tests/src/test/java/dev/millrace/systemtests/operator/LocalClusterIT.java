@@ -1,7 +1,6 @@
 package dev.millrace.systemtests.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -10,6 +9,7 @@ import dev.millrace.systemtests.client.Cli;
 import dev.millrace.systemtests.client.CommandResult;
 import dev.millrace.systemtests.support.Polling;
 import dev.millrace.systemtests.support.Processes;
+import dev.millrace.testsupport.ExternalPrograms;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -115,7 +115,7 @@ class LocalClusterIT {
 
   @Test
   void concurrentJobsStayDistinctWhileTheClockIsFrozen() throws Exception {
-    assumeTrue(Files.isExecutable(Path.of("/usr/bin/faketime")), "faketime is not installed");
+    ExternalPrograms.assumeInstalled("faketime", Files.isExecutable(Path.of("/usr/bin/faketime")));
     String script =
         """
         "$0" cluster start --dir cluster --workers 1 --slots 2 --task-memory 128m >&2

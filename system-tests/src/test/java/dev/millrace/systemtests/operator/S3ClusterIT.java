@@ -2,7 +2,6 @@ package dev.millrace.systemtests.operator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.millrace.storage.StoragePath;
@@ -38,7 +37,7 @@ class S3ClusterIT {
 
   @BeforeAll
   static void startCluster() throws IOException {
-    assumeTrue(SeaweedServer.isInstalled(), "SeaweedFS is not installed");
+    SeaweedServer.assumeInstalled();
     ENVIRONMENT.put(
         "PATH",
         SeaweedServer.findProgram().orElseThrow().getParent() + ":" + System.getenv("PATH"));

@@ -1,8 +1,7 @@
 package dev.millrace.systemtests.operator;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import dev.millrace.systemtests.support.Polling;
+import dev.millrace.testsupport.ExternalPrograms;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -25,8 +24,8 @@ abstract class WebUiTestBase {
   void startBrowser(String... arguments) {
     Optional<File> binary = findProgram("chromium");
     Optional<File> driver = findProgram("chromedriver");
-    assumeTrue(
-        binary.isPresent() && driver.isPresent(), "chromium and chromedriver are not on PATH");
+    ExternalPrograms.assumeInstalled("chromium", binary.isPresent());
+    ExternalPrograms.assumeInstalled("chromedriver", driver.isPresent());
     var options = new ChromeOptions().setBinary(binary.get());
     options.addArguments(
         "--headless",

@@ -1,7 +1,6 @@
 package dev.millrace.table.listing;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.millrace.protocol.transport.LoopbackPorts;
 import dev.millrace.storage.InputFile;
@@ -22,7 +21,7 @@ class S3ListingTest {
   @Test
   void findsAnObjectThatMovesToAListedPrefixAndEqualObjectsOfTwoBuckets(@TempDir Path directory)
       throws Exception {
-    assumeTrue(SeaweedServer.isInstalled(), "SeaweedFS is not installed");
+    SeaweedServer.assumeInstalled();
     StoragePath input = StoragePath.parse("s3://test/input");
     StoragePath otherInput = StoragePath.parse("s3://user/input");
     try (var server = new SeaweedServer(directory, LoopbackPorts::allocatePort);

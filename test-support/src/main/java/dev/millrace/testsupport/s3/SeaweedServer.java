@@ -2,6 +2,7 @@ package dev.millrace.testsupport.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.millrace.testsupport.ExternalPrograms;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -22,7 +23,7 @@ import java.util.stream.Stream;
 
 /**
  * SeaweedFS on loopback, with the buckets {@link #BUCKET} and {@link #USER_BUCKET}. A test starts
- * with {@code assumeTrue(SeaweedServer.isInstalled())}. A start takes about 3 s.
+ * with {@code SeaweedServer.assumeInstalled()}. A start takes about 3 s.
  */
 public final class SeaweedServer implements AutoCloseable {
   public static final String BUCKET = "test";
@@ -86,8 +87,8 @@ public final class SeaweedServer implements AutoCloseable {
     }
   }
 
-  public static boolean isInstalled() {
-    return findProgram().isPresent();
+  public static void assumeInstalled() {
+    ExternalPrograms.assumeInstalled("SeaweedFS", findProgram().isPresent());
   }
 
   /** Looks where {@code .ci/run} installs it, and then in {@code PATH}. */
