@@ -21,6 +21,7 @@ import dev.millrace.shuffle.sort.RecordCollector;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.table.manifest.InputSplit;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -109,7 +110,10 @@ public final class MapTask implements TaskAttempt {
           output.writeRemainingRows();
           timer.endPhase("map");
           return createResult(
-              new MapOutputWriter.Summary(0, ShuffleTotals.ZERO, 0), output, skipped, timer);
+              new MapOutputWriter.Summary(0, ShuffleTotals.ZERO, 0, Map.of()),
+              output,
+              skipped,
+              timer);
         });
   }
 
@@ -192,7 +196,8 @@ public final class MapTask implements TaskAttempt {
             skipped,
             context.getBadRecords().getDigest(),
             context.getBadRecords().describeFirstRecord(),
-            input.getTally());
+            input.getTally(),
+            segments.largePartitionBytes());
     return new PendingResult(summary, rows, context, timer, verifier.getComparison());
   }
 }

@@ -40,7 +40,8 @@ public record TaskResult(
       @Nullable StagedFile badRecords,
       long skippedDigest,
       String firstBadRecord,
-      InputTally inputTally)
+      InputTally inputTally,
+      Map<Integer, Long> largePartitionBytes)
       implements Summary {}
 
   /**

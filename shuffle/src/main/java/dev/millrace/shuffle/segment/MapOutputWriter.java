@@ -6,11 +6,20 @@ import dev.millrace.format.record.SortedRecords;
 import dev.millrace.format.record.TaskFailure;
 import dev.millrace.shuffle.memory.TaskMemory;
 import dev.millrace.shuffle.scratch.ScratchOutput;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Writes a {@link ShuffleFile} of one map from records that are ordered by partition and key. */
 public final class MapOutputWriter implements RecordSink, AutoCloseable {
   /** Describes a finished file. Only {@code length} depends on the encoding. */
-  public record Summary(long digest, ShuffleTotals totals, long length) {}
+  public record Summary(
+      long digest, ShuffleTotals totals, long length, Map<Integer, Long> largePartitionBytes) {}
+
+  // A partition is large if it has this many times the mean bytes, and is among the largest.
+  private static final int LARGE_PARTITION_FACTOR = 3;
+  private static final int MAX_LARGE_PARTITION_COUNT = 128;
 
   // Last blocks wait in memory for the digest. A longer one is written at once, and an empty block
   // ends its segment, so that only small segments save the second tag.
@@ -29,6 +38,8 @@ public final class MapOutputWriter implements RecordSink, AutoCloseable {
   private final int mapIndex;
   private final int partitionCount;
   private final long[] offsets;
+  private final long[] partitionBytes;
+  private long endedSegmentBytes;
   private final BlockWriter.LastBlock[] lastBlocks;
   private final RecordWriter records;
   private final RecordHasher hasher = new RecordHasher();
@@ -41,6 +52,7 @@ public final class MapOutputWriter implements RecordSink, AutoCloseable {
     this.mapIndex = mapIndex;
     this.partitionCount = partitionCount;
     offsets = new long[partitionCount + 1];
+    partitionBytes = new long[partitionCount];
     byte[] emptyHeader = encodeHeader();
     output.write(emptyHeader, 0, emptyHeader.length);
     recordSegmentOffset(0);
@@ -95,7 +107,18 @@ public final class MapOutputWriter implements RecordSink, AutoCloseable {
     byte[] header = encodeHeader();
     output.overwriteBytes(0, header, header.length);
     output.stopRetaining();
-    return new Summary(hasher.getDigest(), hasher.getTotals(), file.finish());
+    return new Summary(
+        hasher.getDigest(), hasher.getTotals(), file.finish(), findLargePartitions());
+  }
+
+  private Map<Integer, Long> findLargePartitions() {
+    long minBytes = LARGE_PARTITION_FACTOR * endedSegmentBytes / partitionCount;
+    return IntStream.range(0, partitionCount)
+        .filter(partition -> partitionBytes[partition] > minBytes)
+        .boxed()
+        .sorted(Comparator.comparingLong(partition -> -partitionBytes[partition]))
+        .limit(MAX_LARGE_PARTITION_COUNT)
+        .collect(Collectors.toMap(partition -> partition, partition -> partitionBytes[partition]));
   }
 
   /** Frees the writer's memory. The caller closes the file. */
@@ -162,6 +185,8 @@ public final class MapOutputWriter implements RecordSink, AutoCloseable {
   }
 
   private void endSegment() {
+    partitionBytes[currentPartition] = hasher.getTotals().byteCount() - endedSegmentBytes;
+    endedSegmentBytes += partitionBytes[currentPartition];
     BlockWriter.LastBlock lastBlock =
         records.endSegment(Math.min(MAX_LAST_BLOCK_BYTES, MAX_RETAINED_BYTES / partitionCount));
     lastBlocks[currentPartition] = lastBlock;

@@ -31,10 +31,6 @@ public final class ShuffleStatistics {
     storagePartCount.increment();
   }
 
-  public long getChunkLoadCount() {
-    return chunkLoadCount.sum();
-  }
-
   public long getSingleSegmentCount() {
     return singleSegmentCount.sum();
   }

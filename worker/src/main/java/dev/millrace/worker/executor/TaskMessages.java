@@ -131,7 +131,8 @@ final class TaskMessages {
           .setEmptyFileCrc32C((int) checksum.getValue());
     }
     return switch (result.summary()) {
-      case TaskResult.MapSummary map -> message.setMap(toMapResult(map));
+      case TaskResult.MapSummary map ->
+          message.setMap(toMapResult(map)).putAllLargePartitionBytes(map.largePartitionBytes());
       case TaskResult.ReduceSummary reduce ->
           message.setReduce(
               ReduceResult.newBuilder()

@@ -153,11 +153,6 @@ public final class Cluster {
     return Collections.unmodifiableSet(suspectWorkers);
   }
 
-  /** Returns the hosts that have a healthy worker. */
-  public Set<Host> getHealthyHosts() {
-    return Collections.unmodifiableSet(healthyHosts);
-  }
-
   /** Returns some healthy hosts, and all of them over repeated calls. */
   public List<Host> sampleHealthyHosts() {
     List<Host> hosts = healthyHosts.stream().limit(BoundedScan.LIMIT).toList();

@@ -13,6 +13,9 @@ public final class JobWorker {
   private final int[] finishedCounts = new int[2];
   private final long[] successStartMillis = {-1, -1};
 
+  /** A decaying sum of the time for which its maps have computed beyond the job's median. */
+  private double computeDelayMillis;
+
   JobWorker(Job job, Worker worker) {
     this.job = job;
     this.worker = worker;
@@ -52,6 +55,14 @@ public final class JobWorker {
    */
   public boolean hasSucceededSince(Stage stage, long startMillis) {
     return successStartMillis[stage.getKind().getNumber()] >= startMillis;
+  }
+
+  public boolean isSlowerThanMedian() {
+    return computeDelayMillis > 0;
+  }
+
+  void addComputeDelay(double delayMillis) {
+    computeDelayMillis = 0.9 * computeDelayMillis + delayMillis;
   }
 
   void recordSuccess(Assignment assignment, long nowMillis) {

@@ -111,6 +111,13 @@ public final class ProgressTracker {
     }
     long computeMillis = attempt.getProgress().getStepComputeMillis(ended.getComputeNanos());
     measureCpu(attempt, (double) computeMillis, computeMillis);
+    if (stage.feedsReducers()) {
+      attempt.getJob().getAttachment(PartitionSizes.KEY).addSample(result);
+      attempt
+          .getJobWorker()
+          .addComputeDelay(
+              computeMillis - stage.getComputeDurations().estimateMedianMillis(attempt));
+    }
     if (!isOnSlowWorker(attempt) || stage.getDurations().getTypicalMillis() == 0) {
       stage.getDurations().addFinishedStep(durationMillis, sizeBytes, attempt.isCold());
     }

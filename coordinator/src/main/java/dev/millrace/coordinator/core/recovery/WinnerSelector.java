@@ -256,7 +256,9 @@ public final class WinnerSelector {
             .setWinnerChosen(
                 WinnerChosen.newBuilder()
                     .setAttempt(attempt.getId())
-                    .setResult(attempt.getJob().getLedger().removeLoggedVersions(result))
+                    .setResult(
+                        attempt.getJob().getLedger().removeLoggedVersions(result).toBuilder()
+                            .clearLargePartitionBytes())
                     .setWorkerId(attempt.getWorker().getId())
                     .setStartEpochMillis(attempt.getStartEpochMillis())
                     .setEndEpochMillis(attempt.getEndEpochMillis())

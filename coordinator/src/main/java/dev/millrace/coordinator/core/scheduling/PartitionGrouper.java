@@ -5,13 +5,18 @@ import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.JobWorker;
+import dev.millrace.coordinator.core.graph.PartitionSizes;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
+import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.protocol.PartitionGroups;
 import dev.millrace.protocol.message.JobRequest;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Chooses the consecutive partitions that one slot fetches together and reduces in turn. See {@code
@@ -29,27 +34,60 @@ final class PartitionGrouper {
 
   private PartitionGrouper() {}
 
-  /** Extends {@code task} to a range of up to {@code size} pending tasks that pass the filter. */
-  static List<Task> formGroup(Task task, int size, Predicate<Task> filter) {
-    if (size == 1 || mustRunAlone(task)) {
-      return List.of(task);
+  /**
+   * Returns pending tasks that pass the filter: the one that {@link #chooseTask} prefers to {@code
+   * next}, and its neighbors, up to the weight of an even share.
+   */
+  static List<Task> formGroup(Task next, Worker worker, Cluster cluster, Predicate<Task> filter) {
+    Stage stage = next.getStage();
+    if (stage.isMap() || mustRunAlone(next)) {
+      return List.of(next);
     }
-    List<Task> tasks = task.getStage().getTasks();
-    Predicate<Task> canJoin =
+    Job job = stage.getJob();
+    PartitionSizes sizes = job.getAttachment(PartitionSizes.KEY);
+    sizes.updateWeights(stage, dividePartitions(stage.getTaskCount(), job, worker, cluster));
+    Predicate<Task> canStart =
         other -> other.isPending() && !mustRunAlone(other) && filter.test(other);
+    Task task = chooseTask(next, worker, sizes.getHeavyTasks(), canStart);
+    int size = computeGroupSize(stage, worker, cluster);
+    int maxSize = size == 1 ? 1 : Math.max(size, computeMaxSize(job, job.getHeapBytes(worker)));
+    double freeWeight = size - sizes.getWeight(task.getIndex());
+    List<Task> tasks = stage.getTasks();
     int firstIndex = task.getIndex();
     int endIndex = firstIndex + 1;
-    while (endIndex - firstIndex < size
+    while (endIndex - firstIndex < maxSize
         && firstIndex > 0
-        && canJoin.test(tasks.get(firstIndex - 1))) {
-      firstIndex--;
+        && sizes.getWeight(firstIndex - 1) <= freeWeight
+        && canStart.test(tasks.get(firstIndex - 1))) {
+      freeWeight -= sizes.getWeight(--firstIndex);
     }
-    while (endIndex - firstIndex < size
+    while (endIndex - firstIndex < maxSize
         && endIndex < tasks.size()
-        && canJoin.test(tasks.get(endIndex))) {
-      endIndex++;
+        && sizes.getWeight(endIndex) <= freeWeight
+        && canStart.test(tasks.get(endIndex))) {
+      freeWeight -= sizes.getWeight(endIndex++);
     }
     return tasks.subList(firstIndex, endIndex);
+  }
+
+  /** Heavy partitions go first, but only to fast workers without one while other work is left. */
+  private static Task chooseTask(
+      Task next, Worker worker, Set<Task> heavy, Predicate<Task> filter) {
+    JobWorker jobWorker = next.getJob().findJobWorker(worker);
+    boolean prefersHeavy =
+        jobWorker != null
+            && !jobWorker.isSlowerThanMedian()
+            && heavy.stream()
+                .flatMap(task -> task.getRunning().stream())
+                .noneMatch(attempt -> attempt.getWorker().equals(worker));
+    List<Task> tasks = next.getStage().getTasks();
+    Stream<Task> light =
+        tasks.subList(next.getIndex(), tasks.size()).stream().filter(task -> !heavy.contains(task));
+    Stream<Task> choices =
+        prefersHeavy ? Stream.concat(heavy.stream(), light) : Stream.concat(light, heavy.stream());
+    return next.getNextReason() == AttemptReason.FIRST
+        ? choices.filter(filter).findFirst().orElse(next)
+        : next;
   }
 
   /**
@@ -81,10 +119,7 @@ final class PartitionGrouper {
     if (partitionCount < 2 * groupsPerWave) {
       return 1; // Groups of two would leave up to half of the slots idle.
     }
-    long heapBytes =
-        request.getTaskMemoryBytes() > 0
-            ? request.getTaskMemoryBytes()
-            : worker.getTaskMemoryBytes();
+    long heapBytes = job.getHeapBytes(worker);
     long waveCount = Math.ceilDiv(partitionCount, groupsPerWave * computeMaxSize(job, heapBytes));
     return (int) Math.ceilDiv(partitionCount, groupsPerWave * waveCount);
   }

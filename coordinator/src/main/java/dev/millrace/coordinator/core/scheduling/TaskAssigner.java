@@ -294,10 +294,9 @@ final class TaskAssigner {
     Worker worker = match.worker();
     boolean hasBacklog = stage.getPending().size() >= cluster.getSlotCount();
     Task task = match.task();
-    int groupSize = PartitionGrouper.computeGroupSize(stage, worker, cluster);
     startAssignment(
         PartitionGrouper.formGroup(
-            task, groupSize, other -> placement.getFilter().allowsTask(other, worker)),
+            task, worker, cluster, other -> placement.getFilter().allowsTask(other, worker)),
         worker);
 
     if (cluster.hasComparableHosts()) {

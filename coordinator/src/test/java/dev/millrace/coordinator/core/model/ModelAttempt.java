@@ -113,7 +113,7 @@ final class ModelAttempt {
     double baseMillis =
         isMap()
             ? job.mapCpuMillis + (cold ? job.warmUpMillis : 0)
-            : job.reduceCpuMillis * (id.getTaskIndex() == job.skewedPartitionIndex ? job.skew : 1);
+            : job.reduceCpuMillis * job.getSizeFactor(id.getTaskIndex());
     cpuMillis = baseMillis * Math.exp(job.noise * cluster.random.nextGaussian());
   }
 
@@ -240,6 +240,11 @@ final class ModelAttempt {
             .putPhaseNanos("fetch", fetchMillis * 1_000_000);
     if (isMap()) {
       long bytes = job.getMapOutputBytes();
+      for (int index = 0; job.reportsLargePartitions && index < job.reducerCount; index++) {
+        if (job.getSegmentBytes(index) > 3 * bytes / job.reducerCount) {
+          result.putLargePartitionBytes(index, job.getSegmentBytes(index));
+        }
+      }
       result.setMap(
           MapResult.newBuilder()
               .setDigest(job.deterministic ? id.getTaskIndex() : cluster.random.nextLong())

@@ -43,6 +43,11 @@ public final class ModelJob {
 
   public int skewedPartitionIndex;
 
+  /** The relative sizes of further partitions, by index. */
+  public final Map<Integer, Integer> sizeFactors = new HashMap<>();
+
+  public boolean reportsLargePartitions = true;
+
   /** Unless this is set, every copy of a map output fails, so that recovery has to rerun maps. */
   public boolean replicasSucceed;
 
@@ -98,11 +103,23 @@ public final class ModelJob {
   }
 
   long getSegmentBytes(int partition) {
-    return partition == skewedPartitionIndex ? skew * segmentBytes : segmentBytes;
+    return getSizeFactor(partition) * segmentBytes;
+  }
+
+  int getSizeFactor(int partition) {
+    return partition == skewedPartitionIndex && skew > 1
+        ? skew
+        : sizeFactors.getOrDefault(partition, 1);
   }
 
   long getMapOutputBytes() {
-    return reducerCount == 0 ? 0 : segmentBytes * (reducerCount - 1 + skew);
+    return reducerCount == 0
+        ? 0
+        : segmentBytes
+            * (reducerCount
+                - 1
+                + skew
+                + sizeFactors.values().stream().mapToInt(factor -> factor - 1).sum());
   }
 
   long getBlockBytes() {
