@@ -55,6 +55,7 @@ final class PrometheusMetrics {
       addGauge("workers.suspect", "Slow, silent or failing workers", cluster.suspectWorkers());
       addGauge("slots", "Slots of connected workers", cluster.totalSlots());
       addGauge("slots.busy", "Slots that run an attempt", cluster.busySlots());
+      addGauge("slots.needed", "Slots with which no task would wait", cluster.neededSlots());
       addGauge("jobs.queued", "Jobs with no started attempt", cluster.queuedJobs());
       addGauge("jobs.running", "Jobs that are running or committing", cluster.runningJobs());
       addGauge(

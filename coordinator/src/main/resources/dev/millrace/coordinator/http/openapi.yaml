@@ -351,6 +351,7 @@ components:
         onTrackJobs: {type: integer}
         missedJobs: {type: integer}
         pendingTasks: {type: integer, format: int64}
+        neededSlots: {type: integer, format: int64}
         logStallMillis: {type: integer, format: int64}
         submittedJobs: {type: integer, format: int64}
         committedJobs: {type: integer, format: int64}

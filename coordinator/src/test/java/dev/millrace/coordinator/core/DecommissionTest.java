@@ -80,6 +80,28 @@ class DecommissionTest {
   }
 
   @Test
+  void aClusterThatFollowsTheNeededSlotsGrowsFromZeroInMidJob() {
+    assertThat(getNeededSlots()).isZero();
+    cluster.submitJob(job);
+    cluster.runFor(2_500);
+    cluster.workers.forEach(worker -> worker.startDecommission(25_000));
+    cluster.runFor(200_000);
+    int finishedCount = cluster.getStatus(job).summary().maps().finished();
+
+    assertThat(cluster.workers).noneMatch(ModelWorker::isAlive);
+    assertThat(getNeededSlots()).isEqualTo(job.mapCount - finishedCount).isBetween(1L, 50L);
+    cluster.addWorkers((int) getNeededSlots(), 1);
+    cluster.runUntil(() -> cluster.getStatus(job).summary().maps().finished() == job.mapCount);
+    assertThat(getNeededSlots()).isEqualTo(job.reducerCount);
+    assertThat(cluster.awaitCommit(job).attempts().reruns()).isZero();
+    assertThat(getNeededSlots()).isZero();
+  }
+
+  private long getNeededSlots() {
+    return cluster.sendRequest(new Request.GetMetrics()).neededSlots();
+  }
+
+  @Test
   void aNoticeSurvivesAFailover() {
     cluster.submitJob(job);
     cluster.runFor(2_500);

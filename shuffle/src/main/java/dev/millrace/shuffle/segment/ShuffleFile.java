@@ -132,7 +132,12 @@ public final class ShuffleFile implements Closeable {
     }
     long[] offsets = new long[segmentCount + 1];
     readIndex(firstPartition, offsets.length).asLongBuffer().get(offsets);
-    long minimum = getDataOffset(members.getCount(), partitionCount);
+    checkOffsets(path, offsets, getDataOffset(members.getCount(), partitionCount), length);
+    return offsets;
+  }
+
+  /** Requires {@code offsets} that ascend from {@code minimum} to {@code length} at most. */
+  public static void checkOffsets(Object path, long[] offsets, long minimum, long length) throws CorruptSegmentException {
     for (long offset : offsets) {
       if (offset < minimum || offset > length) {
         throw new CorruptSegmentException(
@@ -140,7 +145,6 @@ public final class ShuffleFile implements Closeable {
       }
       minimum = offset + 1;
     }
-    return offsets;
   }
 
   /** Returns where the index says that {@code partition} starts, which may be outside the file. */
@@ -239,7 +243,7 @@ public final class ShuffleFile implements Closeable {
     return new CorruptSegmentException(path + " is truncated");
   }
 
-  private static int getIndexOffset(int memberCount) {
+  public static int getIndexOffset(int memberCount) {
     return MEMBERS_OFFSET + memberCount * MEMBER_BYTES;
   }
 

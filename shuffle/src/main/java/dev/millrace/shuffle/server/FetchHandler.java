@@ -1,5 +1,9 @@
 package dev.millrace.shuffle.server;
 
+import dev.millrace.storage.StorageException;
+import java.util.concurrent.TimeoutException;
+import java.io.EOFException;
+import java.io.InputStream;
 import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.protocol.PartitionGroups;
 import dev.millrace.protocol.ShuffleFiles;
@@ -72,17 +76,23 @@ record FetchHandler(
       Map<Integer, CompletableFuture<Path>> downloads = new LinkedHashMap<>();
       for (int position = 0; position < request.getFilesCount(); position++) {
         ShuffleFileInfo file = request.getFiles(position);
-        if (file.getStorageId() != 0) {
+        // A reducer verifies what is streamed, and asks for a verification if it finds damage.
+        if (file.getStorageId() != 0 && (request.getVerify() || request.getWholeFiles() || outputs.getStorageReplicas().shouldDownload(file))) {
           downloads.put(position, outputs.getStorageReplicas().downloadFile(file));
         }
       }
       for (int position = 0; position < request.getFilesCount(); position++) {
-        if (!downloads.containsKey(position)) {
-          writePart(position, outputs.findFile(request.getFiles(position)), request, response);
+        ShuffleFileInfo file = request.getFiles(position);
+        if (file.getStorageId() == 0) {
+          writePart(position, outputs.findFile(file), request, response);
+        } else if (!downloads.containsKey(position)) {
+          writeStreamedPart(position, request, response);
         }
       }
       for (Map.Entry<Integer, CompletableFuture<Path>> download : downloads.entrySet()) {
-        writeDownloadedPart(download.getKey(), download.getValue(), request, response);
+        if (awaitStorage(download.getKey(), download.getValue(), request, response)) {
+          writePart(download.getKey(), download.getValue().join(), request, response);
+        }
       }
     } finally {
       requestedRanges.removeRange(getRange(request));
@@ -93,25 +103,39 @@ record FetchHandler(
     return new PartitionRange(request.getFirstPartition(), request.getPartitionCount());
   }
 
-  private void writeDownloadedPart(
-      int position, CompletableFuture<Path> download, FetchRequest request, ResponseWriter response)
+  private void writeStreamedPart(int position, FetchRequest request, ResponseWriter response) throws IOException {
+    ShuffleFileInfo file = request.getFiles(position);
+    CompletableFuture<long[]> index = outputs.getStorageReplicas().readSegmentOffsets(file, getRange(request));
+    if (awaitStorage(position, index, request, response)) {
+      long[] offsets = index.join();
+      try (InputStream input = outputs.getStorageReplicas().openFile(file, offsets[0])) {
+        response.writeSegmentLengths(position, offsets);
+        response.writeStream(input, offsets[offsets.length - 1] - offsets[0]);
+      } catch (StorageException | EOFException e) {
+        outputs.reportLoss(file, IoErrors.describeFailure(e));
+        throw e;
+      }
+    }
+  }
+
+  /** Returns false, after writing the part, if {@code read} has failed. */
+  private boolean awaitStorage(int position, CompletableFuture<?> read, FetchRequest request, ResponseWriter response)
       throws IOException {
-    while (!download.isDone()) {
+    while (!read.isDone()) {
       response.announceWait();
-      download
-          .handle((_, _) -> true)
+      read.handle((_, _) -> true)
           .completeOnTimeout(false, WAIT_ANNOUNCEMENT_MILLIS, TimeUnit.MILLISECONDS)
           .join();
       outputs.getStorageReplicas().checkProgress();
     }
-    if (download.isCompletedExceptionally()) {
-      Throwable failure = download.exceptionNow();
-      boolean isLost = failure instanceof StorageReplicas.ReplicaLostException;
+    if (read.isCompletedExceptionally()) {
+      Throwable failure = read.exceptionNow();
+      boolean isLost = failure instanceof StorageException || failure instanceof EOFException || failure instanceof CorruptSegmentException || failure instanceof TimeoutException;
       writeFailedPart(position, failure, isLost, request, response);
-    } else {
-      outputs.getStatistics().recordStoragePart();
-      writePart(position, download.join(), request, response);
+      return false;
     }
+    outputs.getStatistics().recordStoragePart();
+    return true;
   }
 
   private void writePart(
@@ -157,10 +181,7 @@ record FetchHandler(
         }
         loadedEnd += length;
       }
-      response.writePosition(position);
-      for (int index = 1; index < offsets.length; index++) {
-        response.writeLength(offsets[index] - offsets[index - 1]);
-      }
+      response.writeSegmentLengths(position, offsets);
       for (long offset = offsets[0]; offset < end; ) {
         int length = getLengthInChunk(offset, end);
         if (offset >= loadedEnd && !ChunkLoader.isCached(file.getChannel(), offset, length)) {
@@ -231,7 +252,7 @@ record FetchHandler(
       throws IOException {
     ShuffleFileInfo file = request.getFiles(position);
     if (isLost) {
-      outputs.reportLoss(file, IoErrors.describeFailure((IOException) failure));
+      outputs.reportLoss(file, failure instanceof IOException e ? IoErrors.describeFailure(e) : failure.toString());
     } else {
       LOG.debug("Cannot read an output of job {}", definition.getJobId(), failure);
       outputs.getStorageReplicas().discardDownload(file);

@@ -1,5 +1,6 @@
 package dev.millrace.shuffle.server;
 
+import java.io.InputStream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.millrace.shuffle.transport.ShuffleLimits;
@@ -44,6 +45,25 @@ final class ResponseWriter {
 
   void writeLength(long length) throws IOException {
     reserveBytes(Long.BYTES).putLong(length);
+  }
+
+  /** Starts a part whose segments have the boundaries {@code offsets}. */
+  void writeSegmentLengths(int position, long[] offsets) throws IOException {
+    writePosition(position);
+    for (int index = 1; index < offsets.length; index++) {
+      writeLength(offsets[index] - offsets[index - 1]);
+    }
+  }
+
+  void writeStream(InputStream input, long length) throws IOException {
+    while (length > 0) {
+      int count = (int) Math.min(length, reserveBytes(1).remaining());
+      if (input.readNBytes(buffer.array(), buffer.position(), count) < count) {
+        throw new EOFException("the shuffle file ends within a segment");
+      }
+      buffer.position(buffer.position() + count);
+      length -= count;
+    }
   }
 
   void writeSegment(byte[] data) throws IOException {

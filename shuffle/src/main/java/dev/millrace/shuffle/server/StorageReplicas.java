@@ -1,5 +1,11 @@
 package dev.millrace.shuffle.server;
 
+import dev.millrace.shuffle.segment.ShuffleFile;
+import dev.millrace.shuffle.segment.PartitionRange;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import dev.millrace.protocol.ShuffleFiles;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.ShuffleFileInfo;
@@ -24,14 +30,16 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one job's shuffle files to storage, and downloads such replicas for reducers, each once. A
- * download is a cache of which the coordinator does not know. Thread-safe.
+ * Writes one job's shuffle files to storage, and reads such replicas for reducers. While the disk has room, each is downloaded once, into a cache of which the coordinator does not know. Thread-safe.
  */
 public final class StorageReplicas {
   /** Storage reports most outages sooner. A rerun is better than waiting for the others. */
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
 
   private static final int BUFFER_BYTES = 256 << 10;
+
+  /** A replica is downloaded only while the disk has room for this many of its length. */
+  private static final int MIN_FREE_FILE_COUNT = 256;
 
   // Separate, so that reducers never wait for the uploads of other files.
   private static final Executor UPLOAD_THREADS = DaemonThreads.createPool("replica-upload-", 16);
@@ -45,13 +53,6 @@ public final class StorageReplicas {
 
     /** Returns a local directory that is deleted with the job. */
     Path getLocalDirectory();
-  }
-
-  /** Storage has failed to deliver a replica. */
-  static final class ReplicaLostException extends IOException {
-    ReplicaLostException(String message) {
-      super(message);
-    }
   }
 
   private final DefineJob definition;
@@ -100,12 +101,38 @@ public final class StorageReplicas {
         });
   }
 
+  boolean shouldDownload(ShuffleFileInfo file) {
+    return downloads.containsKey(file.getStorageId())
+        || access.getLocalDirectory().toFile().getUsableSpace() / MIN_FREE_FILE_COUNT > file.getLength();
+  }
+
+  /** Reads the boundaries of the segments of {@code range} from storage, in the background. */
+  CompletableFuture<long[]> readSegmentOffsets(ShuffleFileInfo file, PartitionRange range) {
+    long indexOffset = ShuffleFile.getIndexOffset(Math.max(1, file.getMergedMapsCount())) + (long) range.first() * Long.BYTES;
+    return submitTransfer(
+            DOWNLOAD_THREADS,
+            () -> {
+              var offsets = new long[range.count() + 1];
+              try (InputStream input = openFile(file, indexOffset)) {
+                var index = new DataInputStream(new BufferedInputStream(input));
+                for (int position = 0; position < offsets.length; position++) {
+                  offsets[position] = Long.reverseBytes(index.readLong());
+                }
+              }
+              ShuffleFile.checkOffsets(getPath(file), offsets, indexOffset, file.getLength());
+              return offsets;
+            })
+        .orTimeout(SILENCE_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  InputStream openFile(ShuffleFileInfo file, long offset) throws IOException {
+    return access.getStorage().openFile(getPath(file), offset);
+  }
+
   /** Fails the unfinished downloads if storage has delivered nothing for too long. */
   void checkProgress() {
     if (System.nanoTime() - lastProgressNanos > SILENCE_TIMEOUT.toNanos()) {
-      var failure =
-          new ReplicaLostException(
-              "storage has sent nothing for " + SILENCE_TIMEOUT.toSeconds() + " s");
+      var failure = new TimeoutException("storage has sent nothing for " + SILENCE_TIMEOUT.toSeconds() + " s");
       downloads.values().forEach(download -> download.completeExceptionally(failure));
     }
   }
@@ -120,17 +147,14 @@ public final class StorageReplicas {
   }
 
   private Path writeLocalFile(ShuffleFileInfo file) throws IOException {
-    ObjectStore storage = access.getStorage();
     Path target = Files.createTempFile(access.getLocalDirectory(), getPath(file).getName(), "");
     try (OutputStream output = Files.newOutputStream(target);
-        InputStream input = storage.openFile(getPath(file), 0)) {
+        InputStream input = openFile(file, 0)) {
       transferBytes(input, output, file, () -> lastProgressNanos = System.nanoTime());
       return target;
     } catch (IOException e) {
       Files.deleteIfExists(target);
-      throw e instanceof StorageException || e instanceof EOFException
-          ? new ReplicaLostException(IoErrors.describeFailure(e))
-          : e;
+      throw e;
     }
   }
 
@@ -149,8 +173,8 @@ public final class StorageReplicas {
     }
   }
 
-  private CompletableFuture<Path> submitTransfer(Executor threads, Callable<Path> transfer) {
-    var result = new CompletableFuture<Path>();
+  private <T> CompletableFuture<T> submitTransfer(Executor threads, Callable<T> transfer) {
+    var result = new CompletableFuture<T>();
     threads.execute(
         () -> {
           try {

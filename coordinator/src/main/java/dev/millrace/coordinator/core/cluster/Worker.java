@@ -118,11 +118,6 @@ public final class Worker extends Attachable {
     return isReclaimable;
   }
 
-  /** Returns whether it is about to leave, and therefore hands over its shuffle files. */
-  public boolean isDecommissioning() {
-    return isDraining();
-  }
-
   public long getDepartureMillis() {
     return departureMillis;
   }
@@ -155,6 +150,7 @@ public final class Worker extends Attachable {
     return isConnected;
   }
 
+  /** Returns whether it is about to leave, and therefore hands over its shuffle files. */
   public boolean isDraining() {
     return isDraining || hasAnnouncedDeparture();
   }

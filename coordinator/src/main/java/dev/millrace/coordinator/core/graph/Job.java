@@ -53,9 +53,6 @@ public final class Job extends Attachable {
 
   private Hold hold = Hold.NONE;
 
-  /** The job to which it has yielded the workers' disks. It starts no attempt meanwhile. */
-  private @Nullable Job suspendingJob;
-
   /** The maps whose output reducers can fetch, even if only from a slow worker. */
   private int availableOutputCount;
 
@@ -124,10 +121,6 @@ public final class Job extends Attachable {
 
   public Hold getHold() {
     return hold;
-  }
-
-  public @Nullable Job getSuspendingJob() {
-    return suspendingJob;
   }
 
   public int getAvailableOutputCount() {
@@ -215,13 +208,19 @@ public final class Job extends Attachable {
 
   /** Returns the stage from which the job's next attempt comes, or null if it needs no slot. */
   public @Nullable Stage findRunnableStage() {
-    if (hold == Hold.ALL_TASKS || suspendingJob != null) {
+    if (hold == Hold.ALL_TASKS) {
       return null;
     }
     if (needsMapOutput() && !maps.getPending().isEmpty()) {
       return maps;
     }
     return reduces.getPending().isEmpty() ? null : reduces;
+  }
+
+  /** Returns the number of its tasks that could run at once. Reducers count once the maps have ended. */
+  public int countConcurrentTasks() {
+    int mapCount = maps.getRunningCount() + (needsMapOutput() ? maps.getPending().size() : 0);
+    return mapCount > 0 ? mapCount : reduces.getTaskCount() - reduces.getWinners().getWinnerCount();
   }
 
   /** Until a map has finished, the shuffle is assumed to be as large as the input. */
@@ -284,10 +283,6 @@ public final class Job extends Attachable {
 
   void setHold(Hold newHold) {
     hold = newHold;
-  }
-
-  void setSuspendingJob(@Nullable Job other) {
-    suspendingJob = other;
   }
 
   void addHeldSlots(int count) {

@@ -246,6 +246,7 @@ public final class RequestHandler {
         (int) jobs.stream().filter(job -> job.deadlineState() == DeadlineState.ON_TRACK).count(),
         (int) jobs.stream().filter(job -> job.deadlineState() == DeadlineState.MISSED).count(),
         cluster.pendingTasks(),
+        cluster.neededSlots(),
         outbox.getLogStallMillis(),
         registry.getSubmittedCount(),
         registry.getCommittedCount(),

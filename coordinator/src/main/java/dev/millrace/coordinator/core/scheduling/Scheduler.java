@@ -114,7 +114,7 @@ public final class Scheduler {
     fetchFailures = new FetchFailurePolicy(clock, cluster, graph, catalog, gate);
     backups = new BackupPolicy(clock, cluster, liveness, graph, gate);
     slowSources = new SlowSourcePolicy(cluster, liveness, graph, catalog, gate);
-    diskSpace = new DiskSpacePolicy(outbox, clock, cluster, graph, catalog);
+    diskSpace = new DiskSpacePolicy(clock, cluster, graph, catalog);
     grace = new FailoverGrace(config, clock, graph, gate);
     decommissions = new DecommissionPolicy(state, outbox, clock, cluster, graph, catalog);
     queue = new JobQueue(clock, cluster);
@@ -352,6 +352,7 @@ public final class Scheduler {
         cluster.getSlotCount(),
         busySlots,
         pendingTasks,
+        graph.listJobs().stream().mapToLong(this::countNeededSlots).sum(),
         membership.getLostCount(),
         fetchFailures.getReportCount(),
         graph.getTally().toView());
@@ -359,6 +360,11 @@ public final class Scheduler {
 
   public Optional<Job> findJob(JobKey key) {
     return Optional.ofNullable(graph.findJob(key));
+  }
+
+  private long countNeededSlots(Job job) {
+    return (long) job.countConcurrentTasks()
+        * cluster.getWorkers().stream().findFirst().map(job::countSlots).orElse(1);
   }
 
   private void runSweep() {
@@ -369,7 +375,7 @@ public final class Scheduler {
     catalog.replicateFiles();
     decommissions.checkWorkers();
     slowSources.checkSources();
-    diskSpace.updateReservations();
+    diskSpace.checkJobs();
     queue.refreshTimedRanks();
     ends.sampleSharesIfDue();
     for (Job job : graph.listJobs()) {
@@ -388,6 +394,7 @@ public final class Scheduler {
 
   private void onHeartbeat(Worker worker, Heartbeat heartbeat) {
     worker.recordFreeDisk(heartbeat.getFreeDiskBytes());
+    catalog.checkDiskSpace(worker);
     worker.sendMessage(
         CoordinatorMessage.newBuilder()
             .setPing(
@@ -424,14 +431,14 @@ public final class Scheduler {
     if (ended.hasResult()) {
       retries.onSuccess(attempt);
       assigner.onSuccess(attempt);
-      diskSpace.onSuccess(attempt.getJob());
+      diskSpace.setFaulting(attempt.getJob(), false);
       progress.onSuccess(attempt, ended);
       times.onSuccess(attempt, ended);
       winners.onSuccess(attempt, ended.getResult());
     } else {
       retries.onFailure(attempt, ended.getFailure());
       if (ended.getFailure().getCause() == FailureCause.WORKER_FAULT) {
-        diskSpace.onWorkerFault(attempt.getJob());
+        diskSpace.setFaulting(attempt.getJob(), true);
       }
     }
   }

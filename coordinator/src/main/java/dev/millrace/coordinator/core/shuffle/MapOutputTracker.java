@@ -33,6 +33,8 @@ public final class MapOutputTracker implements GraphListener {
   /** Reducers stop deferring small fetches once at most one map in this many is awaited. */
   private static final int EAGER_FETCH_DIVISOR = 20;
 
+  private static final int MAX_LOCAL_TO_FREE_RATIO = 3;
+
   private record JobShuffle(
       LocationLog locations, ShuffleCatalog catalog, ShuffleReplicator replicator) {}
 
@@ -125,24 +127,24 @@ public final class MapOutputTracker implements GraphListener {
         .map(JobWorker::getJob)
         .map(
             job ->
-                worker.isDecommissioning()
-                    ? listUnreplicatedMaps(job, worker, other -> !other.isDecommissioning())
+                worker.isDraining()
+                    ? listUnreplicatedMaps(job, worker, other -> !other.isDraining())
                     : listMaps(job, worker))
         .mapToInt(List::size)
         .sum();
   }
 
-  public long sumPeerReplicaBytes(Job job) {
-    return getCatalog(job).listFiles().stream()
-        .mapToLong(file -> Math.max(0, file.workers.size() - 1) * file.info.getLength())
-        .sum();
+  /** Returns the length of the job's files on all workers. */
+  public long getLocalBytes(Job job) {
+    return getCatalog(job).getLocalBytes();
   }
 
-  /** Deletes the job's replicas on workers, and makes no more of them. */
-  public void deletePeerReplicas(Job job) {
-    getShuffle(job).replicator().stopUsingPeers();
-    for (TrackedFile file : getCatalog(job).listFiles()) {
-      file.workers.stream().skip(1).forEach(peer -> deleteReplica(file, peer, ""));
+  /** Moves the shuffle files of a worker to storage once they fill most of its disk space. */
+  public void checkDiskSpace(Worker worker) {
+    List<Job> jobs = graph.listJobWorkers(worker).stream().map(JobWorker::getJob).toList();
+    long localBytes = jobs.stream().mapToLong(job -> getCatalog(job).getLocalBytes(worker)).sum();
+    if (worker.getFreeDiskBytes() < localBytes / MAX_LOCAL_TO_FREE_RATIO) {
+      jobs.forEach(job -> getShuffle(job).replicator().startEviction(worker));
     }
   }
 
@@ -153,13 +155,6 @@ public final class MapOutputTracker implements GraphListener {
         .filter(TrackedFile::isInStorage)
         .forEach(
             file -> loseStorageReplica(job, file, "The job's output needs the room in storage"));
-  }
-
-  /** Deletes the job's files on workers. The maps that storage lacks run again. */
-  public void deleteLocalFiles(Job job, String cause) {
-    for (TrackedFile file : getCatalog(job).listFiles()) {
-      file.workers.forEach(worker -> deleteReplica(file, worker, cause));
-    }
   }
 
   /** Withdraws every file that holds {@code map}, which runs again if a reducer needs it. */
@@ -236,7 +231,7 @@ public final class MapOutputTracker implements GraphListener {
     if (lost.getStorageId() != 0 && lost.getStorageId() == file.info.getStorageId()) {
       loseStorageReplica(job, file, "Storage lost the output: " + lost.getMessage());
     } else if (lost.getStorageId() == 0 && file.workers.contains(worker)) {
-      deleteReplica(
+      getCatalog(job).deleteReplica(
           file, worker, "Worker " + worker.getId() + " lost the output: " + lost.getMessage());
       queueFilesOfMaps(job, file);
       cluster.reportFault(worker, Fault.LOCAL_FAILURE);
@@ -268,9 +263,9 @@ public final class MapOutputTracker implements GraphListener {
   /** Starts the merges, replicas and handovers that are due. */
   public void replicateFiles() {
     policy.updateLossRate();
-    decommissioningWorkers.removeIf(worker -> !worker.isDecommissioning());
+    decommissioningWorkers.removeIf(worker -> !worker.isDraining());
     for (Worker worker : cluster.getWorkers()) {
-      if (worker.isDecommissioning() && decommissioningWorkers.add(worker)) {
+      if (worker.isDraining() && decommissioningWorkers.add(worker)) {
         graph
             .listJobWorkers(worker)
             .forEach(joined -> getShuffle(joined.getJob()).replicator().startHandover(worker));
@@ -325,11 +320,6 @@ public final class MapOutputTracker implements GraphListener {
     if (job.countAwaitedMaps() == 0) {
       completedJobs.add(shuffle);
     }
-  }
-
-  private void deleteReplica(TrackedFile file, Worker worker, String cause) {
-    graph.sendCancel(worker, file.id);
-    getCatalog(file.maps.getFirst().getJob()).removeLocation(file, worker, cause);
   }
 
   private void loseStorageReplica(Job job, TrackedFile file, String cause) {

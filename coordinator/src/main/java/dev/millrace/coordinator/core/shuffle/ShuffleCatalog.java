@@ -37,6 +37,9 @@ final class ShuffleCatalog {
   private final Map<AttemptId, TrackedFile> filesById = new LinkedHashMap<>();
   private final Map<Worker, Set<TrackedFile>> filesByWorker = new HashMap<>();
 
+  private final Map<Worker, Long> bytesByWorker = new HashMap<>();
+  private long localBytes;
+
   /** The oldest first. */
   private final List<List<TrackedFile>> filesByMap;
 
@@ -64,6 +67,14 @@ final class ShuffleCatalog {
 
   List<TrackedFile> getFiles(Task map) {
     return filesByMap.get(map.getIndex());
+  }
+
+  long getLocalBytes() {
+    return localBytes;
+  }
+
+  long getLocalBytes(Worker worker) {
+    return bytesByWorker.getOrDefault(worker, 0L);
   }
 
   boolean hasMergedFile(Task map) {
@@ -111,6 +122,8 @@ final class ShuffleCatalog {
 
   void addLocation(TrackedFile file, Worker worker) {
     if (filesByWorker.computeIfAbsent(worker, _ -> new LinkedHashSet<>()).add(file)) {
+      bytesByWorker.merge(worker, file.info.getLength(), Long::sum);
+      localBytes += file.info.getLength();
       file.workers = Stream.concat(file.workers.stream(), Stream.of(worker)).toList();
       appendEntry(file);
     }
@@ -147,12 +160,19 @@ final class ShuffleCatalog {
   /** Withdraws one replica, and lists the other files of its maps. */
   void removeLocation(TrackedFile file, Worker worker, String cause) {
     requireNonNull(filesByWorker.get(worker)).remove(file);
+    bytesByWorker.merge(worker, -file.info.getLength(), Long::sum);
+    localBytes -= file.info.getLength();
     file.workers = file.workers.stream().filter(other -> !other.equals(worker)).toList();
     if (worker.isConnected()) {
       file.maps.forEach(map -> getFiles(map).forEach(this::listFile));
       appendEntry(file);
     }
     forgetIfLost(file, cause);
+  }
+
+  void deleteReplica(TrackedFile file, Worker worker, String cause) {
+    graph.sendCancel(worker, file.id);
+    removeLocation(file, worker, cause);
   }
 
   void removeFile(TrackedFile file, String cause) {
@@ -167,6 +187,7 @@ final class ShuffleCatalog {
     locations.removeSource(worker);
     listFiles(worker).forEach(file -> removeLocation(file, worker, cause));
     filesByWorker.remove(worker);
+    bytesByWorker.remove(worker);
   }
 
   private void appendEntry(TrackedFile file) {

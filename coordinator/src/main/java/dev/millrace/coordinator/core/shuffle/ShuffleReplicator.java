@@ -43,6 +43,8 @@ final class ShuffleReplicator {
   /** Failed replicas alternate between storage and peers. After this many, a rerun must do. */
   private static final int MAX_FAILED_REPLICA_COUNT = 4;
 
+  private static final long EVICTION_RETRY_MILLIS = 5_000;
+
   /** Sets the numbers of merged files apart from those of attempts. */
   private static final int FIRST_MERGE_NUMBER = 1 << 30;
 
@@ -56,6 +58,11 @@ final class ShuffleReplicator {
 
     private long batchEndMillis;
     private int writeCount;
+
+    /** Its disk has filled, so its files go to storage and are then deleted. */
+    private boolean isEvicting;
+
+    private long nextEvictionMillis;
 
     private Backlog(Worker worker) {
       this.worker = worker;
@@ -88,7 +95,6 @@ final class ShuffleReplicator {
   private final Map<AttemptId, Write> writes = new LinkedHashMap<>();
   private int nextNumber;
   private boolean mergesOutputs = true;
-  private boolean usesPeers = true;
   private boolean usesStorage = true;
 
   ShuffleReplicator(
@@ -151,7 +157,7 @@ final class ShuffleReplicator {
     }
     backlog.batch.add(output);
     activeBacklogs.add(backlog);
-    if (backlog.batch.size() == MAX_MERGE_INPUT_COUNT || worker.isDecommissioning()) {
+    if (backlog.batch.size() == MAX_MERGE_INPUT_COUNT || worker.isDraining()) {
       closeBatch(backlog);
       startReplicas(backlog);
     }
@@ -173,6 +179,15 @@ final class ShuffleReplicator {
     }
   }
 
+  void startEviction(Worker worker) {
+    Backlog backlog = getBacklog(worker);
+    if (clock.getActiveMillis() >= backlog.nextEvictionMillis) {
+      backlog.nextEvictionMillis = clock.getActiveMillis() + EVICTION_RETRY_MILLIS;
+      backlog.isEvicting = true;
+      startHandover(worker);
+    }
+  }
+
   /** Starts the last merges, and lists their inputs, because reducers must not wait for them. */
   void stopMerging() {
     if (mergesOutputs) {
@@ -186,10 +201,6 @@ final class ShuffleReplicator {
           .filter(Write::isMerge)
           .forEach(write -> write.inputs().forEach(catalog::listFile));
     }
-  }
-
-  void stopUsingPeers() {
-    usesPeers = false;
   }
 
   void stopUsingStorage() {
@@ -231,6 +242,9 @@ final class ShuffleReplicator {
             LogRecord.newBuilder()
                 .setShuffleFileStored(
                     ShuffleFileStored.newBuilder().setJob(id.getJob()).setFile(input.info)));
+        if (write.sender().isEvicting) {
+          input.maps.forEach(map -> catalog.getFiles(map).forEach(this::queueFile));
+        }
       }
     } else if (input.equals(catalog.findFile(id))) {
       catalog.addLocation(input, worker);
@@ -288,11 +302,21 @@ final class ShuffleReplicator {
         && backlog.writeCount <= 2 * backlog.worker.getSlotCount()
         && job.getHold() != Job.Hold.ALL_TASKS) {
       TrackedFile file = backlog.queue.removeFirst();
-      if (lacksReplica(file, backlog.worker) && !tryStartReplica(file, backlog)) {
+      if (backlog.isEvicting && isRedundant(file, backlog.worker)) {
+        catalog.deleteReplica(file, backlog.worker, "The worker's disk is full");
+      } else if (lacksReplica(file, backlog.worker) && !tryStartReplica(file, backlog)) {
         backlog.queue.addLast(file);
         return;
       }
     }
+  }
+
+  private boolean isRedundant(TrackedFile file, Worker worker) {
+    return file.workers.contains(worker)
+        && !writes.containsKey(file.id)
+        && (countStayingWorkers(file) > 1
+            || file.maps.stream()
+                .allMatch(map -> catalog.getFiles(map).stream().anyMatch(TrackedFile::isInStorage)));
   }
 
   /** An unlisted file is in a batch or a merge, or is the member of a merged file. */
@@ -303,12 +327,12 @@ final class ShuffleReplicator {
         && !writes.containsKey(file.id)
         && file.failedReplicaCount < MAX_FAILED_REPLICA_COUNT
         && (file.isMerged() || !catalog.hasMergedFile(file.maps.getFirst()))
-        && countStayingWorkers(file) < (worker.isDecommissioning() ? 1 : 2);
+        && countStayingWorkers(file) < (worker.isDraining() ? 1 : 2);
   }
 
   private boolean tryStartReplica(TrackedFile file, Backlog backlog) {
     Worker worker = backlog.worker;
-    boolean isHandover = worker.isDecommissioning();
+    boolean isHandover = worker.isDraining() || backlog.isEvicting;
     boolean isSmall = ReplicationPolicy.isSmall(file, ReplicationPolicy.STORAGE_COST_FACTOR);
     boolean isRequired = isHandover || isSmall;
     // Nothing could use the replica of the only worker, unless that is expected to be replaced.
@@ -330,7 +354,7 @@ final class ShuffleReplicator {
     if (peer == null && (prefersStorage == hasFailed || !usesStorage)) {
       peer = findPeer(file, worker, false);
     }
-    if (peer != null) {
+    if (peer != null && (!backlog.isEvicting || worker.isDraining())) {
       startWrite(
           new Write(file.info, List.of(file), backlog, peer),
           WriteShuffleFile.newBuilder().setSource(worker.getSource()));
@@ -355,12 +379,12 @@ final class ShuffleReplicator {
     for (int count = Math.floorMod(file.info.getFingerprint(), 4); count > 0; count--) {
       takeNextPeer();
     }
-    for (int count = usesPeers ? Math.min(backlogs.size(), BoundedScan.LIMIT) : 0;
+    for (int count = Math.min(backlogs.size(), BoundedScan.LIMIT);
         count > 0;
         count--) {
       Worker peer = takeNextPeer();
       if (peer.isHealthy()
-          && !peer.isDecommissioning()
+          && !getBacklog(peer).isEvicting
           && !file.workers.contains(peer)
           && (needsOtherDomain
               ? ReplicationPolicy.isInOtherFailureDomain(peer, worker)
@@ -393,7 +417,7 @@ final class ShuffleReplicator {
   }
 
   private static long countStayingWorkers(TrackedFile file) {
-    return file.workers.stream().filter(worker -> !worker.isDecommissioning()).count();
+    return file.workers.stream().filter(worker -> !worker.isDraining()).count();
   }
 
   private Backlog getBacklog(Worker worker) {

@@ -9,6 +9,7 @@ public record ClusterActivity(
     int totalSlots,
     int busySlots,
     long pendingTasks,
+    long neededSlots,
     long lostWorkers,
     long fetchFailures,
     AttemptCounts attempts) {}

@@ -63,7 +63,6 @@ public final class JobExplainer {
   /** Returns whether free slots would not let the job run. */
   private boolean isBlocked(Job job) {
     return job.isStorageUnavailable()
-        || job.getSuspendingJob() != null
         || (lacksAttempts(job) && cluster.findMemoryRefusal(job.getLedger().getRequest()) != null);
   }
 
@@ -117,12 +116,6 @@ public final class JobExplainer {
     }
     if (job.getHold() != Job.Hold.NONE) {
       return "workers to register with the new leading coordinator";
-    }
-    Job suspendingJob = job.getSuspendingJob();
-    if (suspendingJob != null) {
-      return "job "
-          + suspendingJob.getLedger().getId()
-          + " to end, because the workers' disks cannot hold the map output of both";
     }
     if (job.getInfrastructureFailure() != null) {
       return (job.isStorageUnavailable()

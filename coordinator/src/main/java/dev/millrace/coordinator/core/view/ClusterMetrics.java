@@ -14,6 +14,7 @@ public record ClusterMetrics(
     int onTrackJobs,
     int missedJobs,
     long pendingTasks,
+    long neededSlots,
     long logStallMillis,
     long submittedJobs,
     long committedJobs,
