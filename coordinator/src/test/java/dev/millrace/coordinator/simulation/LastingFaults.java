@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Faults that never end: broken hosts, full disks, small heaps, partitions between workers, and
- * churn. They spare one worker, apart from partitions, so every job must still finish.
+ * churn with and without notice. They spare one worker, apart from partitions, so every job must still finish.
  */
 final class LastingFaults {
   private static final List<FailureCause> CAUSES =
@@ -53,6 +53,9 @@ final class LastingFaults {
     double churnRate = drawShare();
     long breakMillis = loop.drawBoolean(0.5) ? 0 : loop.drawMillis(500, 10_000);
     for (SimulatedWorker worker : simulation.workers) {
+      if (loop.drawBoolean(0.2)) {
+        worker.freeDiskBytes = 0; // Its shuffle files are evicted.
+      }
       if (worker.equals(healthyWorker)) {
         continue;
       }
@@ -103,15 +106,21 @@ final class LastingFaults {
     simulation.workers.forEach(worker -> zones.put(worker, loop.random.nextInt(zoneCount)));
   }
 
+  private void replaceWorker(SimulatedWorker worker) {
+    simulation.countEvent("replaced workers");
+    worker.killProcess();
+    worker.disk = new SimulatedWorker.Disk();
+    worker.startProcess();
+  }
+
   private void scheduleReplacement(SimulatedWorker worker, long lifetimeMillis) {
     loop.scheduleAction(
         loop.drawMillis(lifetimeMillis / 2, lifetimeMillis),
         () -> {
-          if (worker.process.isAlive()) {
-            simulation.countEvent("replaced workers");
-            worker.killProcess();
-            worker.disk = new SimulatedWorker.Disk();
-            worker.startProcess();
+          if (worker.process.isAlive() && loop.drawBoolean(0.5)) {
+            worker.startDecommission(loop.drawMillis(10, 10_000), () -> replaceWorker(worker));
+          } else if (worker.process.isAlive()) {
+            replaceWorker(worker);
           }
           scheduleReplacement(worker, lifetimeMillis);
         });

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.simulation;
 
+import dev.millrace.protocol.message.Decommission;
 import dev.millrace.coordinator.core.model.ModelLocations;
 import dev.millrace.protocol.PartitionGroups;
 import dev.millrace.protocol.ShuffleFiles;
@@ -52,6 +53,7 @@ final class SimulatedWorker {
   int slotCount;
   long slotMemoryBytes = SLOT_MEMORY_BYTES;
   int slowdown = 1;
+  long freeDiskBytes = 1L << 40;
   boolean inboundShuffleBlocked;
   boolean outboundShuffleBlocked;
 
@@ -63,6 +65,8 @@ final class SimulatedWorker {
   private final Map<AttemptId, WriteShuffleFile> fileWrites = new HashMap<>();
   private SimulatedConnection connection;
   private long incarnation;
+  private Long departureMillis;
+  private Runnable exitAction;
   private long startedAttemptCount;
   private long lastMessageMillis;
   private int heartbeatIntervalMillis = 200;
@@ -82,6 +86,7 @@ final class SimulatedWorker {
     incarnation = loop.random.nextLong();
     buildId = simulation.upgrades.getInstalledBuildId();
     highestEpoch = 0;
+    departureMillis = null;
     startedAttemptCount = 0;
     process.scheduleAction(loop.random.nextInt(200), this::sendHeartbeat);
   }
@@ -94,6 +99,20 @@ final class SimulatedWorker {
       connection = null; // The machine is gone, and nothing closes its socket.
     }
     disconnect();
+  }
+
+  /** Announces its exit, and runs {@code onExit} at the timeout or when the leader releases it. */
+  void startDecommission(long timeoutMillis, Runnable onExit) {
+    if (departureMillis == null) {
+      departureMillis = loop.getMillis() + timeoutMillis;
+      exitAction = onExit;
+      process.scheduleAction(timeoutMillis, onExit);
+      sendMessage(WorkerMessage.newBuilder().setDecommission(buildNotice()));
+    }
+  }
+
+  private Decommission buildNotice() {
+    return Decommission.newBuilder().setRemainingMillis(Math.max(0, departureMillis - loop.getMillis())).build();
   }
 
   void disconnect() {
@@ -180,6 +199,10 @@ final class SimulatedWorker {
           highestEpoch = message.getRegistered().getEpoch();
           locations.clear();
         }
+      }
+      case DECOMMISSION -> {
+        simulation.countEvent("released workers");
+        process.scheduleAction(message.getDecommission().getRemainingMillis(), exitAction);
       }
       case REFUSED -> disconnect();
       case PING -> heartbeatIntervalMillis = message.getPing().getHeartbeatIntervalMillis();
@@ -321,7 +344,7 @@ final class SimulatedWorker {
     } else if (loop.getMillis() - lastMessageMillis > LEADER_TIMEOUT_MILLIS) {
       disconnect();
     } else {
-      Heartbeat.Builder heartbeat = Heartbeat.newBuilder().setFreeDiskBytes(1L << 40);
+      Heartbeat.Builder heartbeat = Heartbeat.newBuilder().setFreeDiskBytes(freeDiskBytes);
       listAssignments().forEach(assignment -> assignment.addProgress(heartbeat));
       if (!assignmentsByAttempt.isEmpty()) {
         simulation.workers.stream()
@@ -361,7 +384,7 @@ final class SimulatedWorker {
       sendMessage(
           WorkerMessage.newBuilder()
               .setRegister(
-                  Register.newBuilder()
+                  (departureMillis == null ? Register.newBuilder() : Register.newBuilder().setDecommission(buildNotice()))
                       .setWorkerId(id)
                       .setIncarnation(incarnation)
                       .setBuildId(buildId)

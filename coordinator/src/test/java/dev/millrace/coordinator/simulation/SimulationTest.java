@@ -205,6 +205,7 @@ class SimulationTest {
 
     assertThat(events)
         .contains(
+            "released workers",
             "lasting USER_CODE",
             "lasting MEMORY_LIMIT",
             "lasting WORKER_FAULT",

@@ -1,5 +1,6 @@
 package dev.millrace.shuffle.server;
 
+import java.util.stream.IntStream;
 import dev.millrace.storage.StorageException;
 import java.util.concurrent.TimeoutException;
 import java.io.EOFException;
@@ -47,6 +48,9 @@ record FetchHandler(
 
   private static final int PRELOADED_CHUNK_COUNT = 2;
 
+  /** The downloads that a request has started and not served. They outlast an aborted request. */
+  private static final int DOWNLOAD_WINDOW = 16;
+
   /** A shorter read takes a disk as long. */
   private static final int MIN_READ_BYTES = 512 << 10;
 
@@ -73,25 +77,22 @@ record FetchHandler(
     outputs.getStatistics().recordRequest();
     requestedRanges.addRange(getRange(request));
     try {
-      Map<Integer, CompletableFuture<Path>> downloads = new LinkedHashMap<>();
+      int[] stored = IntStream.range(0, request.getFilesCount()).filter(position -> request.getFiles(position).getStorageId() != 0).toArray();
+      IntStream.of(stored).limit(DOWNLOAD_WINDOW).forEach(position -> startDownload(position, request));
       for (int position = 0; position < request.getFilesCount(); position++) {
-        ShuffleFileInfo file = request.getFiles(position);
-        // A reducer verifies what is streamed, and asks for a verification if it finds damage.
-        if (file.getStorageId() != 0 && (request.getVerify() || request.getWholeFiles() || outputs.getStorageReplicas().shouldDownload(file))) {
-          downloads.put(position, outputs.getStorageReplicas().downloadFile(file));
+        if (request.getFiles(position).getStorageId() == 0) {
+          writePart(position, outputs.findFile(request.getFiles(position)), request, response);
         }
       }
-      for (int position = 0; position < request.getFilesCount(); position++) {
-        ShuffleFileInfo file = request.getFiles(position);
-        if (file.getStorageId() == 0) {
-          writePart(position, outputs.findFile(file), request, response);
-        } else if (!downloads.containsKey(position)) {
-          writeStreamedPart(position, request, response);
+      for (int index = 0; index < stored.length; index++) {
+        CompletableFuture<Path> download = startDownload(stored[index], request).orElse(null);
+        if (download == null) {
+          writeStreamedPart(stored[index], request, response);
+        } else if (awaitStorage(stored[index], download, request, response)) {
+          writePart(stored[index], download.join(), request, response);
         }
-      }
-      for (Map.Entry<Integer, CompletableFuture<Path>> download : downloads.entrySet()) {
-        if (awaitStorage(download.getKey(), download.getValue(), request, response)) {
-          writePart(download.getKey(), download.getValue().join(), request, response);
+        if (index + DOWNLOAD_WINDOW < stored.length) {
+          startDownload(stored[index + DOWNLOAD_WINDOW], request);
         }
       }
     } finally {
@@ -101,6 +102,15 @@ record FetchHandler(
 
   private static PartitionRange getRange(FetchRequest request) {
     return new PartitionRange(request.getFirstPartition(), request.getPartitionCount());
+  }
+
+  /** Returns nothing if the part is to be streamed, which only the reducer verifies. */
+  private Optional<CompletableFuture<Path>> startDownload(int position, FetchRequest request) {
+    ShuffleFileInfo file = request.getFiles(position);
+    StorageReplicas replicas = outputs.getStorageReplicas();
+    return request.getVerify() || request.getWholeFiles() || replicas.shouldDownload(file)
+        ? Optional.of(replicas.downloadFile(file))
+        : Optional.empty();
   }
 
   private void writeStreamedPart(int position, FetchRequest request, ResponseWriter response) throws IOException {

@@ -404,7 +404,7 @@ final class ShuffleReplicator {
   private void startWrite(Write write, WriteShuffleFile.Builder command) {
     JobKey key = job.getLedger().getKey();
     writes.put(ShuffleFiles.getId(key, write.file()), write);
-    write.sender().writeCount++;
+    write.sender().writeCount += write.isMerge() ? 0 : 1;
     write
         .writer()
         .sendMessage(
@@ -413,7 +413,8 @@ final class ShuffleReplicator {
   }
 
   private void endWrite(AttemptId id) {
-    requireNonNull(writes.remove(id)).sender().writeCount--;
+    Write write = requireNonNull(writes.remove(id));
+    write.sender().writeCount -= write.isMerge() ? 0 : 1;
   }
 
   private static long countStayingWorkers(TrackedFile file) {
