@@ -6,17 +6,12 @@ import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.model.ModelWorker;
 import dev.millrace.coordinator.core.view.JobState;
-import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.VerifyMode;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job finishes on the healthy workers, although the cause of its delay does not end. */
@@ -98,27 +93,25 @@ class LastingFaultTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, job", "8, second"})
-  void twoJobsThatFillTheDisksTogetherRunInTurn(int priority, String expectedFirstId) {
+  @ValueSource(ints = {4, 8})
+  void twoJobsThatFillTheDisksTogetherContinueInStorage(int priority) {
     ModelJob second = new ModelJob("second", 16, 1);
     second.request.setPriority(priority);
     submitToSmallDisks(job);
     cluster.runFor(priority == 8 ? 2_500 : 0);
     submitToSmallDisks(second);
-    JobStatus first =
-        Collections.min(
-            List.of(cluster.awaitCommit(job), cluster.awaitCommit(second)),
-            Comparator.comparing(status -> status.summary().endEpochMillis()));
-    assertThat(first.summary().id()).isEqualTo(expectedFirstId);
-    assertThat(first.attempts().reruns()).isZero();
+
+    assertThat(cluster.awaitCommit(job).attempts().reruns()).isZero();
+    assertThat(cluster.awaitCommit(second).attempts().reruns()).isZero();
   }
 
   @Test
   void replicasThatFillTheDisksAreDeleted() {
     job.storageAcceptsReplicas = false;
-    job.replicasSucceed = true;
     submitToSmallDisks(job);
-    assertThat(cluster.awaitCommit(job).attempts().failed()).isPositive();
+    cluster.runUntil(() -> cluster.workers.stream().anyMatch(worker -> worker.countReplicas() > 0));
+
+    assertThat(cluster.awaitCommit(job).attempts().reruns()).isZero();
   }
 
   @Test
@@ -158,23 +151,25 @@ class LastingFaultTest {
   }
 
   @Test
-  void aSuspendedJobResumesWhenAnotherProcessFreesTheDisks() {
+  void aBlockedJobResumesWhenAnotherProcessFreesTheDisks() {
     job.reduceCpuMillis = 3_600_000;
     ModelJob second = new ModelJob("second", 16, 1);
+    job.storageAcceptsReplicas = false;
+    second.storageAcceptsReplicas = false;
     submitToSmallDisks(job);
     submitToSmallDisks(second);
-    cluster.runFor(60_000);
-    assertThat(cluster.getStatus(second).summary().waitingFor()).startsWith("job job to end");
+    cluster.runFor(200_000);
+    assertThat(cluster.getStatus(second).summary().waitingFor()).contains("worker fault");
     cluster.workers.forEach(worker -> worker.diskCapacityBytes = 1L << 40);
 
     cluster.awaitCommit(second);
+    assertThat(cluster.getStatus(job).summary().state()).isEqualTo(JobState.RUNNING);
   }
 
   @Test
-  void aSuspendedJobDoesNotWaitForAJobWithoutStorage() {
-    ModelJob second = new ModelJob("second", 16, 1);
+  void aJobDoesNotWaitForTheDiskSpaceOfAJobWithoutStorage() {
     submitToSmallDisks(job);
-    submitToSmallDisks(second);
+    job.storageAcceptsReplicas = false;
     job.outcomeEditor =
         job.outcomeEditor.andThen(
             (_, ended) -> {
@@ -183,33 +178,46 @@ class LastingFaultTest {
                     AttemptFailure.newBuilder().setCause(FailureCause.STORAGE_UNAVAILABLE));
               }
             });
-    cluster.runUntil(
-        () -> cluster.diagnostics.stream().anyMatch(line -> line.endsWith("second is suspended")));
+    ModelJob second = new ModelJob("second", 16, 1);
+    submitToSmallDisks(second);
 
-    cluster.runFor(300_000);
-
-    assertThat(cluster.getStatus(second).summary().state())
-        .as("the second job's state")
-        .isEqualTo(JobState.COMMITTED);
+    cluster.awaitCommit(second);
   }
 
   @Test
-  void anOversizedJobYieldsTheDisksAndFailsWithTheSizes() {
+  void anOversizedJobContinuesInStorageAndYieldsTheDisks() {
+    ModelJob oversized = new ModelJob("oversized", 200, 1);
+    submitToSmallDisks(oversized);
+    cluster.runFor(20_000);
+    submitToSmallDisks(job);
+
+    assertThat(cluster.awaitCommit(job).summary().elapsedMillis()).isLessThan(30_000);
+    assertThat(cluster.awaitCommit(oversized).attempts().reruns()).isZero();
+  }
+
+  @Test
+  void anOversizedJobThatStorageRefusesFailsWithTheSizes() {
     ModelJob oversized = new ModelJob("oversized", 40, 1);
+    oversized.storageAcceptsReplicas = false;
+    job.storageAcceptsReplicas = false;
     cluster.workers.forEach(worker -> worker.diskCapacityBytes = 0);
     cluster.runFor(1_000);
     submitToSmallDisks(oversized);
     cluster.runFor(20_000);
     submitToSmallDisks(job);
 
-    assertThat(cluster.awaitCommit(job).summary().elapsedMillis()).isLessThan(30_000);
     assertThat(cluster.awaitEnd(oversized).summary().failure()).contains("map output needs about");
+    cluster.awaitCommit(job);
   }
 
   /** The disks hold 20 map outputs in all. */
   private void submitToSmallDisks(ModelJob submitted) {
     cluster.workers.forEach(worker -> worker.diskCapacityBytes = 5 * submitted.segmentBytes);
-    submitted.request.setVerify(VerifyMode.VERIFY_OFF);
+    submitted.replicasSucceed = true;
+    submitted
+        .request
+        .setVerify(VerifyMode.VERIFY_OFF)
+        .setBackupsEnabled(!submitted.storageAcceptsReplicas);
     submitted.outcomeEditor =
         (workerId, ended) -> {
           if (ended.getResult().hasMap() && cluster.getWorker(workerId).getFreeDiskBytes() == 0) {

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Faults that never end: broken hosts, full disks, small heaps, partitions between workers, and
- * churn with and without notice. They spare one worker, apart from partitions, so every job must still finish.
+ * churn with and without notice. They spare one worker, apart from partitions, so every job must
+ * still finish.
  */
 final class LastingFaults {
   private static final List<FailureCause> CAUSES =

@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.simulation;
 
-import dev.millrace.protocol.message.Decommission;
 import dev.millrace.coordinator.core.model.ModelLocations;
 import dev.millrace.protocol.PartitionGroups;
 import dev.millrace.protocol.ShuffleFiles;
@@ -9,6 +8,7 @@ import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptGroup;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.Decommission;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.Heartbeat;
@@ -112,7 +112,9 @@ final class SimulatedWorker {
   }
 
   private Decommission buildNotice() {
-    return Decommission.newBuilder().setRemainingMillis(Math.max(0, departureMillis - loop.getMillis())).build();
+    return Decommission.newBuilder()
+        .setRemainingMillis(Math.max(0, departureMillis - loop.getMillis()))
+        .build();
   }
 
   void disconnect() {
@@ -384,7 +386,9 @@ final class SimulatedWorker {
       sendMessage(
           WorkerMessage.newBuilder()
               .setRegister(
-                  (departureMillis == null ? Register.newBuilder() : Register.newBuilder().setDecommission(buildNotice()))
+                  (departureMillis == null
+                          ? Register.newBuilder()
+                          : Register.newBuilder().setDecommission(buildNotice()))
                       .setWorkerId(id)
                       .setIncarnation(incarnation)
                       .setBuildId(buildId)

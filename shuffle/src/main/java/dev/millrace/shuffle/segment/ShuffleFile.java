@@ -137,7 +137,8 @@ public final class ShuffleFile implements Closeable {
   }
 
   /** Requires {@code offsets} that ascend from {@code minimum} to {@code length} at most. */
-  public static void checkOffsets(Object path, long[] offsets, long minimum, long length) throws CorruptSegmentException {
+  public static void checkOffsets(Object path, long[] offsets, long minimum, long length)
+      throws CorruptSegmentException {
     for (long offset : offsets) {
       if (offset < minimum || offset > length) {
         throw new CorruptSegmentException(

@@ -1,10 +1,5 @@
 package dev.millrace.shuffle.server;
 
-import java.util.stream.IntStream;
-import dev.millrace.storage.StorageException;
-import java.util.concurrent.TimeoutException;
-import java.io.EOFException;
-import java.io.InputStream;
 import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.protocol.PartitionGroups;
 import dev.millrace.protocol.ShuffleFiles;
@@ -20,15 +15,18 @@ import dev.millrace.shuffle.segment.ShuffleFile;
 import dev.millrace.shuffle.transport.ShuffleKeys;
 import dev.millrace.shuffle.transport.ShuffleLimits;
 import dev.millrace.storage.IoErrors;
+import dev.millrace.storage.StorageException;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,8 +75,13 @@ record FetchHandler(
     outputs.getStatistics().recordRequest();
     requestedRanges.addRange(getRange(request));
     try {
-      int[] stored = IntStream.range(0, request.getFilesCount()).filter(position -> request.getFiles(position).getStorageId() != 0).toArray();
-      IntStream.of(stored).limit(DOWNLOAD_WINDOW).forEach(position -> startDownload(position, request));
+      int[] stored =
+          IntStream.range(0, request.getFilesCount())
+              .filter(position -> request.getFiles(position).getStorageId() != 0)
+              .toArray();
+      IntStream.of(stored)
+          .limit(DOWNLOAD_WINDOW)
+          .forEach(position -> startDownload(position, request));
       for (int position = 0; position < request.getFilesCount(); position++) {
         if (request.getFiles(position).getStorageId() == 0) {
           writePart(position, outputs.findFile(request.getFiles(position)), request, response);
@@ -113,9 +116,11 @@ record FetchHandler(
         : Optional.empty();
   }
 
-  private void writeStreamedPart(int position, FetchRequest request, ResponseWriter response) throws IOException {
+  private void writeStreamedPart(int position, FetchRequest request, ResponseWriter response)
+      throws IOException {
     ShuffleFileInfo file = request.getFiles(position);
-    CompletableFuture<long[]> index = outputs.getStorageReplicas().readSegmentOffsets(file, getRange(request));
+    CompletableFuture<long[]> index =
+        outputs.getStorageReplicas().readSegmentOffsets(file, getRange(request));
     if (awaitStorage(position, index, request, response)) {
       long[] offsets = index.join();
       try (InputStream input = outputs.getStorageReplicas().openFile(file, offsets[0])) {
@@ -129,7 +134,8 @@ record FetchHandler(
   }
 
   /** Returns false, after writing the part, if {@code read} has failed. */
-  private boolean awaitStorage(int position, CompletableFuture<?> read, FetchRequest request, ResponseWriter response)
+  private boolean awaitStorage(
+      int position, CompletableFuture<?> read, FetchRequest request, ResponseWriter response)
       throws IOException {
     while (!read.isDone()) {
       response.announceWait();
@@ -140,7 +146,11 @@ record FetchHandler(
     }
     if (read.isCompletedExceptionally()) {
       Throwable failure = read.exceptionNow();
-      boolean isLost = failure instanceof StorageException || failure instanceof EOFException || failure instanceof CorruptSegmentException || failure instanceof TimeoutException;
+      boolean isLost =
+          failure instanceof StorageException
+              || failure instanceof EOFException
+              || failure instanceof CorruptSegmentException
+              || failure instanceof TimeoutException;
       writeFailedPart(position, failure, isLost, request, response);
       return false;
     }
@@ -262,7 +272,9 @@ record FetchHandler(
       throws IOException {
     ShuffleFileInfo file = request.getFiles(position);
     if (isLost) {
-      outputs.reportLoss(file, failure instanceof IOException e ? IoErrors.describeFailure(e) : failure.toString());
+      outputs.reportLoss(
+          file,
+          failure instanceof IOException e ? IoErrors.describeFailure(e) : failure.toString());
     } else {
       LOG.debug("Cannot read an output of job {}", definition.getJobId(), failure);
       outputs.getStorageReplicas().discardDownload(file);

@@ -1,11 +1,11 @@
 package dev.millrace.shuffle.server;
 
-import java.io.InputStream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.millrace.shuffle.transport.ShuffleLimits;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.SocketChannel;

@@ -1,20 +1,16 @@
 package dev.millrace.shuffle.server;
 
-import dev.millrace.shuffle.segment.ShuffleFile;
-import dev.millrace.shuffle.segment.PartitionRange;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
-import java.io.BufferedInputStream;
-import java.io.DataInputStream;
 import dev.millrace.protocol.ShuffleFiles;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.ShuffleFileInfo;
 import dev.millrace.shuffle.disk.DaemonThreads;
-import dev.millrace.storage.IoErrors;
+import dev.millrace.shuffle.segment.PartitionRange;
+import dev.millrace.shuffle.segment.ShuffleFile;
 import dev.millrace.storage.ObjectStore;
-import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StoragePath;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,10 +23,14 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one job's shuffle files to storage, and reads such replicas for reducers. While the disk has room, each is downloaded once, into a cache of which the coordinator does not know. Thread-safe.
+ * Writes one job's shuffle files to storage, and reads such replicas for reducers. While the disk
+ * has room, each is downloaded once, into a cache of which the coordinator does not know.
+ * Thread-safe.
  */
 public final class StorageReplicas {
   /** Storage reports most outages sooner. A rerun is better than waiting for the others. */
@@ -103,12 +103,15 @@ public final class StorageReplicas {
 
   boolean shouldDownload(ShuffleFileInfo file) {
     return downloads.containsKey(file.getStorageId())
-        || access.getLocalDirectory().toFile().getUsableSpace() / MIN_FREE_FILE_COUNT > file.getLength();
+        || access.getLocalDirectory().toFile().getUsableSpace() / MIN_FREE_FILE_COUNT
+            > file.getLength();
   }
 
   /** Reads the boundaries of the segments of {@code range} from storage, in the background. */
   CompletableFuture<long[]> readSegmentOffsets(ShuffleFileInfo file, PartitionRange range) {
-    long indexOffset = ShuffleFile.getIndexOffset(Math.max(1, file.getMergedMapsCount())) + (long) range.first() * Long.BYTES;
+    long indexOffset =
+        ShuffleFile.getIndexOffset(Math.max(1, file.getMergedMapsCount()))
+            + (long) range.first() * Long.BYTES;
     return submitTransfer(
             DOWNLOAD_THREADS,
             () -> {
@@ -132,7 +135,9 @@ public final class StorageReplicas {
   /** Fails the unfinished downloads if storage has delivered nothing for too long. */
   void checkProgress() {
     if (System.nanoTime() - lastProgressNanos > SILENCE_TIMEOUT.toNanos()) {
-      var failure = new TimeoutException("storage has sent nothing for " + SILENCE_TIMEOUT.toSeconds() + " s");
+      var failure =
+          new TimeoutException(
+              "storage has sent nothing for " + SILENCE_TIMEOUT.toSeconds() + " s");
       downloads.values().forEach(download -> download.completeExceptionally(failure));
     }
   }

@@ -217,7 +217,10 @@ public final class Job extends Attachable {
     return reduces.getPending().isEmpty() ? null : reduces;
   }
 
-  /** Returns the number of its tasks that could run at once. Reducers count once the maps have ended. */
+  /**
+   * Returns the number of its tasks that could run at once. Reducers count once the maps have
+   * ended.
+   */
   public int countConcurrentTasks() {
     int mapCount = maps.getRunningCount() + (needsMapOutput() ? maps.getPending().size() : 0);
     return mapCount > 0 ? mapCount : reduces.getTaskCount() - reduces.getWinners().getWinnerCount();

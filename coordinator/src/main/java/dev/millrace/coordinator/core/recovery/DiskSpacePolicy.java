@@ -7,18 +7,14 @@ import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
-import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
-import dev.millrace.coordinator.core.state.Outbox;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Fails a job whose map output fits neither on the workers' disks nor in storage, to which the {@link MapOutputTracker} evicts it.
+ * Fails a job whose map output fits neither on the workers' disks nor in storage, to which the
+ * {@link MapOutputTracker} evicts it.
  */
 public final class DiskSpacePolicy {
   private final class JobSpace {
@@ -35,7 +31,8 @@ public final class DiskSpacePolicy {
   private final LogicalClock clock;
   private final Attachable.Key<JobSpace> spaceKey = new Attachable.Key<>(JobSpace::new);
 
-  public DiskSpacePolicy(LogicalClock clock, Cluster cluster, TaskGraph graph, MapOutputTracker catalog) {
+  public DiskSpacePolicy(
+      LogicalClock clock, Cluster cluster, TaskGraph graph, MapOutputTracker catalog) {
     this.cluster = cluster;
     this.graph = graph;
     this.catalog = catalog;
@@ -54,13 +51,18 @@ public final class DiskSpacePolicy {
     for (Job job : graph.listJobs()) {
       JobSpace space = job.getAttachment(spaceKey);
       space.peakCapacityBytes = Math.max(space.peakCapacityBytes, freeBytes + localBytes);
-      if (catalog.getLocalBytes(job) > 0 && localBytes > freeBytes && space.faults.getElapsedMillis() > Cluster.RESTART_TIMEOUT_MILLIS) {
+      if (catalog.getLocalBytes(job) > 0
+          && localBytes > freeBytes
+          && space.faults.getElapsedMillis() > Cluster.RESTART_TIMEOUT_MILLIS) {
         blockedJobs.add(job);
       }
     }
     long neededBytes = blockedJobs.stream().mapToLong(DiskSpacePolicy::estimateOutputBytes).sum();
     blockedJobs.stream()
-        .max(Comparator.comparingInt((Job job) -> -job.getLedger().getPriority()).thenComparingLong(DiskSpacePolicy::estimateOutputBytes).thenComparingLong(Job::getSequence))
+        .max(
+            Comparator.comparingInt((Job job) -> -job.getLedger().getPriority())
+                .thenComparingLong(DiskSpacePolicy::estimateOutputBytes)
+                .thenComparingLong(Job::getSequence))
         .filter(job -> neededBytes > job.getAttachment(spaceKey).peakCapacityBytes)
         .ifPresent(job -> failJob(job, neededBytes));
   }
@@ -70,7 +72,10 @@ public final class DiskSpacePolicy {
     job.getListener()
         .onFailure(
             "The map output needs about %d bytes, and that of other jobs %d, but the workers' disks have room for %d, and storage does not accept the rest. Add disks or quota, or emit less"
-                .formatted(outputBytes, neededBytes - outputBytes, job.getAttachment(spaceKey).peakCapacityBytes));
+                .formatted(
+                    outputBytes,
+                    neededBytes - outputBytes,
+                    job.getAttachment(spaceKey).peakCapacityBytes));
     graph.listJobs().forEach(other -> setFaulting(other, false));
   }
 

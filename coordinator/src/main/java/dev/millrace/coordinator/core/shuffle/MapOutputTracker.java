@@ -231,8 +231,9 @@ public final class MapOutputTracker implements GraphListener {
     if (lost.getStorageId() != 0 && lost.getStorageId() == file.info.getStorageId()) {
       loseStorageReplica(job, file, "Storage lost the output: " + lost.getMessage());
     } else if (lost.getStorageId() == 0 && file.workers.contains(worker)) {
-      getCatalog(job).deleteReplica(
-          file, worker, "Worker " + worker.getId() + " lost the output: " + lost.getMessage());
+      getCatalog(job)
+          .deleteReplica(
+              file, worker, "Worker " + worker.getId() + " lost the output: " + lost.getMessage());
       queueFilesOfMaps(job, file);
       cluster.reportFault(worker, Fault.LOCAL_FAILURE);
     }

@@ -316,7 +316,8 @@ final class ShuffleReplicator {
         && !writes.containsKey(file.id)
         && (countStayingWorkers(file) > 1
             || file.maps.stream()
-                .allMatch(map -> catalog.getFiles(map).stream().anyMatch(TrackedFile::isInStorage)));
+                .allMatch(
+                    map -> catalog.getFiles(map).stream().anyMatch(TrackedFile::isInStorage)));
   }
 
   /** An unlisted file is in a batch or a merge, or is the member of a merged file. */
@@ -379,9 +380,7 @@ final class ShuffleReplicator {
     for (int count = Math.floorMod(file.info.getFingerprint(), 4); count > 0; count--) {
       takeNextPeer();
     }
-    for (int count = Math.min(backlogs.size(), BoundedScan.LIMIT);
-        count > 0;
-        count--) {
+    for (int count = Math.min(backlogs.size(), BoundedScan.LIMIT); count > 0; count--) {
       Worker peer = takeNextPeer();
       if (peer.isHealthy()
           && !getBacklog(peer).isEvicting
