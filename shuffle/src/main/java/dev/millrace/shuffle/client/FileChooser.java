@@ -161,22 +161,35 @@ final class FileChooser {
             new FileChoice(file, reader, sourcesById.apply(reader.id), file.info.getStorageId()));
   }
 
-  /** All reducers hash a replica to the same source, so that storage is read once. */
+  /**
+   * All reducers hash a replica to the same source, so that storage is read once. If over three
+   * quarters of the sources are late, the cause is this reducer, and the few others must not be asked for every replica.
+   */
   private @Nullable ListedSource findStorageReader(ListedFile file) {
     ListedSource best = null;
     long bestRank = Long.MAX_VALUE;
+    int ignoredCost = hasFewGoodSources() ? SourceState.Health.LATE.cost : 0;
     for (ListedSource listed : locations.getListedSources()) {
       SourceState source = sourcesById.apply(listed.id);
       long hash =
           MapFingerprint.computeTerm(
               source.source.getWorkerId().hashCode(), file.info.getStorageId());
-      long rank = ((long) source.getCost() << Integer.SIZE) + (hash >>> Integer.SIZE);
+      long cost = Math.max(source.getCost(), ignoredCost);
+      long rank = (cost << Integer.SIZE) + (hash >>> Integer.SIZE);
       if (!listed.hasLeft && rank < bestRank) {
         best = listed;
         bestRank = rank;
       }
     }
     return best;
+  }
+
+  private boolean hasFewGoodSources() {
+    int balance = 0;
+    for (ListedSource listed : locations.getListedSources()) {
+      balance += listed.hasLeft ? 0 : sourcesById.apply(listed.id).getCost() == 0 ? 3 : -1;
+    }
+    return balance < 0;
   }
 
   private static FileChoice selectBetter(@Nullable FileChoice best, FileChoice other) {

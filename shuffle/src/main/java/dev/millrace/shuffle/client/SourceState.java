@@ -17,7 +17,7 @@ final class SourceState {
     LATE(2),
     FAILING(4);
 
-    private final int cost;
+    final int cost;
 
     Health(int cost) {
       this.cost = cost;
