@@ -163,7 +163,8 @@ final class FileChooser {
 
   /**
    * All reducers hash a replica to the same source, so that storage is read once. If over three
-   * quarters of the sources are late, the cause is this reducer, and the few others must not be asked for every replica.
+   * quarters of the sources are late, the cause is this reducer, and the few others must not be
+   * asked for every replica.
    */
   private @Nullable ListedSource findStorageReader(ListedFile file) {
     ListedSource best = null;

@@ -94,9 +94,11 @@ public final class JobOutputs {
    */
   public Download startMerge(List<ShuffleFileInfo> inputs, Path target, LongConsumer callback) {
     var isCancelled = new AtomicBoolean();
-    mergeThreads.submitAction(
+    if (!mergeThreads.trySubmitAction(
         merger.computeMaxMemoryBytes(inputs.size()),
-        () -> callback.accept(mergeFiles(inputs, target, isCancelled)));
+        () -> callback.accept(mergeFiles(inputs, target, isCancelled)))) {
+      callback.accept(0);
+    }
     return () -> isCancelled.set(true);
   }
 

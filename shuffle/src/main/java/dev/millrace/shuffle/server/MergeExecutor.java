@@ -9,15 +9,20 @@ final class MergeExecutor {
   private final Executor threads;
   private final int limitBytes;
   private final Semaphore freeBytes;
+  private final Semaphore admissions;
 
   MergeExecutor(int threadCount, int limitBytes) {
     this.limitBytes = limitBytes;
     threads = DaemonThreads.createPool("output-merger-", threadCount);
     freeBytes = new Semaphore(limitBytes, true);
+    admissions = new Semaphore(threadCount + 1);
   }
 
-  /** Never blocks. An action that needs more than the limit runs alone. */
-  void submitAction(long memoryBytes, Runnable action) {
+  /** Refuses a second waiting action, because outputs get no replica while they wait. */
+  boolean trySubmitAction(long memoryBytes, Runnable action) {
+    if (!admissions.tryAcquire()) {
+      return false;
+    }
     int reservedBytes = (int) Math.min(memoryBytes, limitBytes);
     threads.execute(
         () -> {
@@ -26,7 +31,9 @@ final class MergeExecutor {
             action.run();
           } finally {
             freeBytes.release(reservedBytes);
+            admissions.release();
           }
         });
+    return true;
   }
 }

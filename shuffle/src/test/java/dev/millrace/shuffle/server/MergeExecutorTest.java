@@ -15,7 +15,7 @@ final class MergeExecutorTest {
     var started = new Semaphore(0);
     var mayEnd = new Semaphore(0);
     for (int index = 0; index < 4; index++) {
-      executor.submitAction(
+      executor.trySubmitAction(
           40,
           () -> {
             started.release();
@@ -27,5 +27,19 @@ final class MergeExecutorTest {
     assertThat(started.tryAcquire(100, TimeUnit.MILLISECONDS)).isFalse();
     mayEnd.release(4);
     started.acquire(2);
+  }
+
+  @Test
+  void refusesASecondWaitingAction() {
+    var executor = new MergeExecutor(2, 100);
+    var mayEnd = new Semaphore(0);
+    for (int index = 0; index < 4; index++) {
+      assertThat(executor.trySubmitAction(1, mayEnd::acquireUninterruptibly)).isEqualTo(index < 3);
+    }
+
+    mayEnd.release(3);
+    while (!executor.trySubmitAction(1, () -> {})) {
+      Thread.onSpinWait();
+    }
   }
 }

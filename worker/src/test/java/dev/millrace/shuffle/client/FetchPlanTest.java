@@ -1,0 +1,56 @@
+package dev.millrace.shuffle.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.protocol.message.LocationDelta;
+import dev.millrace.protocol.message.LocationEntry;
+import dev.millrace.protocol.message.ShuffleFileInfo;
+import dev.millrace.worker.Fixtures;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class FetchPlanTest {
+  private static final int SOURCE_COUNT = 32;
+  private static final int FILE_COUNT = 700;
+
+  @Test
+  void hedgesAllStorageReadsOfHalfOfTheSources() {
+    assertThat(degradeSources(SOURCE_COUNT / 2).stream().mapToInt(Integer::intValue).sum())
+        .isEqualTo(FILE_COUNT);
+  }
+
+  @Test
+  void doesNotAskItsOnlyGoodSourceForEveryReplicaInStorage() {
+    assertThat(degradeSources(SOURCE_COUNT - 1).getFirst()).isLessThan(FILE_COUNT / 4);
+  }
+
+  /** Returns the number of requested and queued files of each source that stays good. */
+  private static List<Integer> degradeSources(int lateCount) {
+    LocationDelta.Builder delta = LocationDelta.newBuilder();
+    for (int index = 0; index < SOURCE_COUNT; index++) {
+      delta.addSources(Fixtures.createSource("worker-" + index, index));
+    }
+    for (int index = 0; index < FILE_COUNT; index++) {
+      delta.addEntries(
+          LocationEntry.newBuilder()
+              .setFile(ShuffleFileInfo.newBuilder().setTaskIndex(index).setStorageId(index + 1L)));
+    }
+    var locations = new LocationTable(FILE_COUNT);
+    locations.applyDelta(delta.build());
+    var plan = new FetchPlan(locations, 0);
+    plan.applyLocationChanges(0, 0);
+    plan.findReadySources(0);
+    List<SourceState> sources = new ArrayList<>();
+    for (SourceState source; (source = plan.takeReadySource(0)) != null; ) {
+      assertThat(plan.tryStartRequest(source, 0)).isTrue();
+      sources.add(source);
+    }
+    sources
+        .subList(0, lateCount)
+        .forEach(late -> plan.degradeSource(late, SourceState.Health.LATE));
+    return sources.subList(lateCount, SOURCE_COUNT).stream()
+        .map(source -> source.requestedFiles.size() + source.queuedFiles.size())
+        .toList();
+  }
+}
