@@ -54,8 +54,11 @@ final class Slot {
   /** The thread that has the group, if it has been sent. */
   private @Nullable ThreadSession thread;
 
-  /** Whether only the executor's exit can end the group. */
+  /** Whether the executor need not wait for the group before it exits. */
   private boolean isAbandoned;
+
+  /** Whether a task that has failed may still be running, so that only the exit ends the group. */
+  private boolean awaitsExit;
 
   Slot(LocalGroup group, EventTime time, ExecutorPool pool, LeaderLink link, Listener listener) {
     this.group = group;
@@ -188,7 +191,7 @@ final class Slot {
 
   /** Handles a report of the thread that has the group. */
   void handleReport(ExecutorReport report) {
-    if (isAbandoned) {
+    if (awaitsExit) {
       return;
     }
     timeouts.resetSilence();
@@ -256,7 +259,8 @@ final class Slot {
       case FAILURE -> {
         if (causedReplacement || mayPassIfRepeated(report.getFailure())) {
           group.current = member;
-          abandonGroup(report.getFailure()); // Until the exit it can still write files.
+          awaitsExit = true;
+          abandonGroup(report.getFailure());
         } else {
           failMember(member, report.getFailure());
         }
@@ -322,6 +326,7 @@ final class Slot {
   private void changeExecutor() {
     executor.removeSlot(this);
     isAbandoned = false;
+    awaitsExit = false;
     executor = pool.selectExecutor(group);
     executor.slots.add(this);
     runAttemptIfReady();

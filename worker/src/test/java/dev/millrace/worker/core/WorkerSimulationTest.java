@@ -37,6 +37,12 @@ final class WorkerSimulationTest {
     runSeeds(/* failedDiskHangs= */ false, /* sameJobTimeoutMillis= */ 300);
   }
 
+  @Test
+  void aGroupThatStopsAfterItsCancelTimeoutFreesItsSlot() {
+    new Simulation(9799, /* failedDiskHangs= */ false, 10_000).runWorker();
+    new Simulation(9799, /* failedDiskHangs= */ true, 10_000).runWorker();
+  }
+
   private static void runSeeds(boolean failedDiskHangs, long sameJobTimeoutMillis) {
     int firstSeed = Integer.getInteger("worker.firstSeed", 0);
     int endSeed = firstSeed + Integer.getInteger("worker.seedCount", 5000);
