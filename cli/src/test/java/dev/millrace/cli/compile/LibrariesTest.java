@@ -276,6 +276,34 @@ class LibrariesTest {
   }
 
   @Test
+  void initializerCycleThroughASupertypeRunsInTheOrderOfEachTask() throws Exception {
+    String members =
+        """
+        interface Rated { Tier DEFAULT = Tier.FREE; default long getRate() { return 1; } }
+        enum Tier implements Rated { FREE }
+        public void setUp(JobContext context) { if (context.getTaskIndex() != 1) Tier.FREE.getRate(); }
+        """;
+    assertThat(runTasks(JOB.formatted(members, "Rated.DEFAULT == null ? 5 : 7")))
+        .containsExactly(5L, 7L, 5L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Count", "Holder"})
+  void mutableSubclassOfAnImmutableJdkClassIsNotAConstant(String ownerName) throws Exception {
+    String members =
+        """
+        static final class Total extends java.math.BigDecimal { long count; Total() { super(0); } }
+        static final java.math.BigDecimal TOTAL = %s;
+        static class Holder { static final java.math.BigDecimal TOTAL = %s; }
+        """
+            .formatted(
+                ownerName.equals("Count") ? "new Total()" : "null",
+                ownerName.equals("Holder") ? "new Total()" : "null");
+    assertThat(runTasks(JOB.formatted(members, "++((Total) " + ownerName + ".TOTAL).count")))
+        .containsExactly(1L, 1L, 1L);
+  }
+
+  @Test
   void libraryWithTheLockFileOfHsqldbIsReloaded() throws Exception {
     var source =
         new JobSource(

@@ -4,6 +4,7 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +56,18 @@ final class PureInitializers {
     return isPure;
   }
 
+  /** Using a class initializes its supertypes too. A subclass of BigDecimal can be mutable. */
+  private boolean hasPureHierarchy(ClassModel model) {
+    return hasPureInitializer(model)
+        && Stream.concat(model.superclass().stream(), model.interfaces().stream())
+            .map(ClassEntry::asInternalName)
+            .allMatch(
+                name ->
+                    classes.apply(name) instanceof ClassModel supertype
+                        ? hasPureHierarchy(supertype)
+                        : !ImmutableTypes.isImmutableJdkClass(name));
+  }
+
   private boolean isPure(ClassModel initialized, MethodModel method, Set<String> visitedMethods) {
     for (CodeElement element : JarClasses.getInstructions(method)) {
       boolean isPure =
@@ -84,7 +98,7 @@ final class PureInitializers {
         .anyMatch(
             field ->
                 isSameClass(model, initialized)
-                    || (immutableTypes.isConstant(model, field) && hasPureInitializer(model)));
+                    || (immutableTypes.isConstant(model, field) && hasPureHierarchy(model)));
   }
 
   private boolean isPureCall(
@@ -109,7 +123,7 @@ final class PureInitializers {
         boolean isExactTarget =
             method.flags().has(AccessFlag.STATIC) || name.equals(ConstantDescs.INIT_NAME);
         return isExactTarget
-            && (isSameClass(model, initialized) || hasPureInitializer(model))
+            && (isSameClass(model, initialized) || hasPureHierarchy(model))
             && (!visitedMethods.add(owner + "." + name + descriptor)
                 || isPure(initialized, method, visitedMethods));
       }
