@@ -71,12 +71,21 @@ public final class CsvParser {
    */
   public CsvParser parseRecord(byte[] bytes, int start, int end) {
     Outcome outcome = scanRecord(bytes, start, end, false, Integer.MAX_VALUE);
-    if (outcome != Outcome.COMPLETE
-        || position < end
-        || (hasStrayQuote && hasBackslashBeforeClosingQuote)) {
+    if (isMalformed(outcome, end)) {
       throw new IllegalArgumentException(describeError(outcome) + suggestOption(bytes, start, end));
     }
     return this;
+  }
+
+  /** Like {@link #parseRecord}, but returns false if the record is malformed. */
+  public boolean tryParseRecord(byte[] bytes, int start, int end) {
+    return !isMalformed(scanRecord(bytes, start, end, false, Integer.MAX_VALUE), end);
+  }
+
+  private boolean isMalformed(Outcome outcome, int end) {
+    return outcome != Outcome.COMPLETE
+        || position < end
+        || (hasStrayQuote && hasBackslashBeforeClosingQuote);
   }
 
   public char getDelimiter() {

@@ -47,9 +47,9 @@ final class SampleRow {
           .forEach(value -> values.add(value.toString().trim()));
       return;
     }
-    try {
-      addFields(parser.parseRecord(line, 0, line.length));
-    } catch (IllegalArgumentException _) {
+    if (parser.tryParseRecord(line, 0, line.length)) {
+      addFields(parser);
+    } else {
       isMalformed = true;
       values.add(new String(line, UTF_8));
     }
