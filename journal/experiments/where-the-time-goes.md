@@ -35,3 +35,41 @@ A map typically takes 0.85 s, and the slowest 1% 1.3 to 1.7 s. A reducer takes 0
 - **The last ones had more work, and started late.** 24 partitions hold a key of 9 million values, which takes 1.2 to 2 s. Each waits behind the small partitions of its group: in the third run, the last one started at 21.8 s.
 - **False verdicts add work.** No machine was slowed, yet 23 were avoided in four runs, and the first run repeated 150 maps for slow sources.
 - **The loss** made 1,089 maps run again and preempted 1,143 reducers.
+
+## Full size: 498 machines, 19,920 x 2,000 tasks
+
+The main job has 2,000 machines. **A cluster of 1,000 was refused, and 500 was the largest on offer**, so this is a quarter of the machines and 1.6% of the bytes, with the main job's task counts.
+Each has 2 cores and 75 MiB/s, half of the machines above. 640 GB, 2.9 billion events, 17 GB of stored shuffle. The limit is 16.4 s. The two builds ran one after the other on the same machines, without faults.
+
+| Build, run | Time | To the limit | Maps: half, 90%, last | Reducers: half, 90%, last | Commit | Maps up to 90%: computing, sending, disk, idle, steal | Reducers up to 90% |
+|---|---|---|---|---|---|---|---|
+| Before (0d12ef7c), first rollup | 43.6 | 2.67 | 21.0, 21.5, 22.1 | 28.4, 30.3, 43.1 | 0.5 | 39, 3, 34, 20, 4% | 42, 8, 0, 43, 7% |
+| Before, second | 41.5 | 2.54 | 27.4, 30.6, 31.8 | 32.9, 33.5, 39.8 | 1.7 | 24, 4, 26, 40, 6% | 25, 5, 0, 65, 5% |
+| Shuffle files and shared executors (0ca4db2a), new processes | 47.0 | 2.87 | 19.5, 19.9, 21.3 | 28.4, 31.9, 46.3 | 0.7 | 38, 4, 39, 13, 6% | 51, 10, 0, 30, 8% |
+| The same, second | 33.0 | 2.01 | 17.6, 18.0, 19.3 | 21.9, 24.2, 32.5 | 0.5 | 29, 6, 43, 15, 7% | 40, 10, 0, 42, 8% |
+| The same, third | 35.0 | 2.14 | 17.5, 18.0, 20.4 | 21.7, 24.0, 34.4 | 0.6 | 25, 5, 47, 16, 6% | 38, 10, 0, 43, 8% |
+
+In the last two runs a map typically takes 0.86 s and the slowest 1% 1.2 s; a reducer takes 0.27 s and the slowest 1% 6.4 to 6.7 s.
+The old build's second run spent 6,000 slot-seconds on writing map output, against 600 to 800 in the others. The cause was not found, so the gain between the builds is not established.
+
+- **The maps scale.** 90% of the machines end them at 1.10x the limit, reading 69 of 75 MiB/s. The last were maps of the last wave that took 2 to 3 s on machines of normal speed.
+- **The long tail is the reducers', 8 to 14 s, and it is more work.** Each of 24 partitions has a key of 37 million values, and takes about 4.5 s in the job's own `reduce`. The last ones shared a slot with another such partition (1720 and 1721, 4 and 5), and ran after it.
+  One key cannot be split, so this job needs at least the disks' 16.4 s plus those 4.5 s.
+- **Before that tail, reducers wait for their input.** They compute for 570 slot-seconds and fetch for 2,500, because fetching starts only when the maps free a slot, and each of 1,000 groups asks 498 sources.
+- **A new worker's first job has no replicas.** Its merges took 10 to 12 s in all instead of 1 s, and nothing reached storage until the maps had ended.
+- **False verdicts grow with the size:** 196 in three runs without a fault, 180 of them on links.
+
+## 60 machines, with the first version of shuffle files (7811915d)
+
+Other machines and new data, as above. The loss limit takes the better healthy time, 24.0 s.
+
+| Run | Before (0d12ef7c) | 7811915d | To the loss limit | Maps run again | Reducers preempted |
+|---|---|---|---|---|---|
+| Healthy | 27.0 as the first rollup, 24.0 | 28.7 on new processes, 24.6, 25.2 | | 0 | 0 |
+| 50% killed at 17.2 s | 36.3, with 1,317 reruns and 2,311 preemptions | **39.1** | 1.27 | 163 | 0 |
+| 30% silent at 17.3 s | | 34.2 | 1.27 | 885 | 589 |
+| 30% killed at 9.3 s | | 32.0 | 1.06 | 202 | 0 |
+| 10% killed at 15.9 s, and then the leader | | 32.3 | 1.30 | 88 | 380 |
+
+Replicas removed most reruns, and the job was no faster. After the kill, the maps ended at 20.2 s, and the reducers then waited for 15 s with the machines 80% idle, while survivors downloaded the replicas.
+The silent workers had been restarted 9 s before their job, and so had no replicas yet. Neither effect had shown on one machine.
