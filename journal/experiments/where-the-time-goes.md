@@ -57,7 +57,7 @@ The old build's second run spent 6,000 slot-seconds on writing map output, again
   One key cannot be split, so this job needs at least the disks' 16.4 s plus those 4.5 s.
 - **Before that tail, reducers wait for their input.** They compute for 570 slot-seconds and fetch for 2,500, because fetching starts only when the maps free a slot, and each of 1,000 groups asks 498 sources.
 - **A new worker's first job has no replicas.** Its merges took 10 to 12 s in all instead of 1 s, and nothing reached storage until the maps had ended.
-- **False verdicts grow with the size:** 196 in three runs without a fault, 180 of them on links.
+- **False verdicts grow with the size:** 105 in the three runs of the new build, which had no fault, and 96 of them on links.
 
 ## 60 machines, with the first version of shuffle files (7811915d)
 
@@ -72,4 +72,4 @@ Other machines and new data, as above. The loss limit takes the better healthy t
 | 10% killed at 15.9 s, and then the leader | | 32.3 | 1.30 | 88 | 380 |
 
 Replicas removed most reruns, and the job was no faster. After the kill, the maps ended at 20.2 s, and the reducers then waited for 15 s with the machines 80% idle, while survivors downloaded the replicas.
-The silent workers had been restarted 9 s before their job, and so had no replicas yet. Neither effect had shown on one machine.
+Half of the workers were new processes in the silent run, which probably explains their missing replicas. Neither effect had shown on one machine.
