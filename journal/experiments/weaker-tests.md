@@ -29,3 +29,24 @@ A model that had not written these changes compared them with the release.
 | Restarts for a damaged stage in the simulation, 2e3970b7 | **Justified, and tightened.** In 0.3.0 that damage allowed the job to fail. It must now [be recomputed](../bugs/pipeline-fails-on-lost-stage-file.md), which takes a restart. The exemption only counted damages, so one in a discarded staging directory excused a later restart. Each now needs damage in the directory that it discards | `LogChecker`, `SimulatedUpgrades` |
 | A full quota, ce5754dd: the second write was made only while the first stream was open | **Narrower, and restored.** Closing a failed stream now [abandons its last block](../bugs/failed-writes-reserve-datanodes.md), which rightly frees room for the original's second write. The original's first assertion is back unchanged, and its second is made after a finished file has filled the same quota. The variant with the open stream stays | `HdfsStorageTest.tellsItsOwnOverflowOfAQuotaFromAFullDirectoryWithoutOpenStreams` |
 | A missing column on HDFS, 4f5f87dc and 8b7ab2a0: only priority 5 was checked | **Narrower, and restored.** The client now refuses that job, so no passing test reached the check of the tasks any more. The original's assertions now run at priority 9, where only the tasks check. At the default priority, no file at all may be mapped | `StorageChangesIT.missingColumnOnHdfsFailsBeforeAnyFileIsMappedAndCommitsNothing` |
+
+## Changes since release 0.4.0
+
+A model that had not written these changes compared every changed or deleted test with 0d12ef7c. Renamings and changes of signatures are left out.
+
+| Test | Verdict | Tests |
+|---|---|---|
+| No transfer while reducers fetch: replaced by a test of another rule | **Weaker, and restored, with the system fixed.** The last wave's replicas competed with the fetch: 39.1 s in the model, against 38.3 s without replicas. The prior alone now justifies no replica once reducers fetch; observed losses and reclaimable workers still do | `PeerReplicaTest.noTransferStartsWhileReducersFetch` |
+| A restarted worker in the last wave: deleted | **Restored unchanged,** as the [expected failure](../bugs/placement-ignores-recent-faults.md) that it was | `HostTest.aRestartedWorkerHelpsWithALongStageButNotWithItsLastWave` |
+| One worker's replicas are on several peers: replaced by a bound for each peer | **Narrower, and restored,** with the original six peers | `PeerReplicaTest.aLostWorkersOutputsAreSpreadOverSeveralPeers` |
+| `OutputCopyTest`: the same workloads now use storage | **Narrower, and restored.** No test lost hosts or the leader with replicas on peers, or both copies of a file. Four tests now run with and without storage, and the loss of both copies is back | `StorageReplicaTest` |
+| The simulation's "failed 4 times" became "at least 4 times" | **Weaker, and bounded again.** Further hosts are tried by design: up to 29 failures were seen on 28 workers. The limit is 4 for each worker, so exactly 4 on one | `JobChecker` |
+| A storage outage on the only untried worker delays a failure by at most 30 minutes: deleted | **Justified, and replaced.** It contradicts the test that the last attempt outlasts such an outage: both give the coordinator the same evidence. The job must name the outage, and fail within a minute of its end | `RetryTest.aJobThatFailsEverywhereNamesAStorageOutageAndFailsAfterIt` |
+| A large last attempt behind a higher priority: that priority got a second slot | **Justified, and the workload is restored** with its better outcome: the job commits without waiting | `RetryTest.aLargeLastAttemptRunsBesideAHigherPriorityThatLeavesASlot` |
+| A slow source among idle links: a time limit replaced the switch | **Justified, and tightened.** Without backups the job takes 1.06 times as long, so the limit of 1.05 discriminates. The source must also be found again | `BackupTest.aSlowSourceCostsLittleAlthoughNoHealthyLinkIsEverBusy` |
+| Suspended jobs no longer rerun maps | **Justified, and tightened:** the first job must still run when the second commits | `LastingFaultTest` |
+| A sample of 4.3 million records | **The input is restored,** although the overflow can no longer occur | `AppendBufferTest.sortsABatchOfMillionsOfRecords` |
+| No copy while another job waits for slots: the assertion sees only peers | **Narrower by design, and renamed.** Small outputs always go to storage, and 54 do in this test | `SaturationTest.aSlowSourceCausesNoRerunOrPeerReplicaWhileAnotherJobWaitsForSlots` |
+| The time limit with a slow sender | **A regression,** with its original limit as an [expected failure](../bugs/slow-sender-delays-last-maps.md) | `DiskBoundTest.aSlowSenderKeepsTheRollupWithinAQuarterOfItsDiskLimit` |
+| Four backups win; the limit on avoided workers; `FetchQueuesTest`; reruns behind a slow link; merges that a worker starts by itself | **Justified.** Each checked a deleted mechanism. Their replacements keep the workload and check the time, the exact set of suspect workers, or the rows. The last has 20 maps in place of 520; `ScenarioIT` still merges by the real policy | `UnmeasuredLinkTest`, `HostTest`, `ScenarioIT.s2*`, `ShuffleTest` |
+| `ShuffleSimulationTest` no longer checks that merged files are deleted | **Moved.** `WorkerCore` treats a merge as it does a download, whose file `NOTHING_LEAKS` and `INVENTORY_MATCHES_FILES` check | `WorkerSimulationTest` |

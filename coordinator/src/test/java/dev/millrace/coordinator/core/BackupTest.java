@@ -138,6 +138,9 @@ class BackupTest {
     assertThat(wide.getTimeline(small))
         .filteredOn(attempt -> attempt.state() == AttemptState.OUTPUT_LOST)
         .allMatch(attempt -> attempt.workerId().equals("worker-0"));
+    assertThat(wide.listAvoidances())
+        .hasSize(outboundSlowdown > 1 ? 1 : 0)
+        .allMatch(line -> line.endsWith("worker-0: it sends data slowly"));
     return (double) elapsedMillis;
   }
 

@@ -16,6 +16,7 @@ import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -285,6 +286,22 @@ class HostTest {
         .filteredOn(attempt -> attempt.taskIndex() == 19)
         .extracting(AttemptView::workerId)
         .containsExactly(slowWorker.id);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "placement-ignores-recent-faults", message = "Expecting all elements")
+  void aRestartedWorkerHelpsWithALongStageButNotWithItsLastWave() {
+    cluster.addWorkers(20, 1);
+    ModelJob large = new ModelJob("large", 200, 0);
+    large.noise = 0.1;
+    ModelWorker victim = cluster.workers.getFirst();
+    victim.killProcess();
+    cluster.scheduleAction(3_500, () -> victim.restartProcess(false));
+    cluster.runJob(large);
+
+    assertThat(victim.receivedStarts)
+        .isNotEmpty()
+        .allMatch(start -> start.getAttempt().getTaskIndex() <= 180);
   }
 
   private List<ModelWorker> listUsedWorkers() {

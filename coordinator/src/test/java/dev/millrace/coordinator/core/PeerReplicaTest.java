@@ -46,6 +46,31 @@ class PeerReplicaTest {
   }
 
   @Test
+  void aLostWorkersOutputsAreSpreadOverSeveralPeers() {
+    cluster.submitJob(job);
+    cluster.runFor(20_000);
+    assertThat(cluster.workers.stream().filter(worker -> worker.hasReplicaOf(victim)))
+        .as("one peer for each of the six outputs")
+        .hasSize(6);
+
+    victim.killProcess();
+
+    assertThat(cluster.awaitCommit(job).attempts().reruns()).isZero();
+  }
+
+  @Test
+  void noTransferStartsWhileReducersFetch() {
+    job.noise = 0.02;
+    job.reduceCpuMillis = 10_000;
+    cluster.submitJob(job);
+    cluster.runFor(32_000);
+
+    assertThat(countReplicas())
+        .as("all but the last wave, whose first map ends before any reducer starts")
+        .isBetween(7L * WORKER_COUNT, 7L * WORKER_COUNT + 2);
+  }
+
+  @Test
   void observedLossesJustifyReplicasOfLargerOutputs() {
     job.segmentBytes = 400_000;
     cluster.submitJob(job);

@@ -8,6 +8,7 @@ import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.model.ModelWorker;
 import dev.millrace.coordinator.core.view.AttemptView;
+import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.FailureCause;
@@ -345,6 +346,21 @@ class RetryTest {
     assertThat(pair.getStatus(single).summary().failure()).startsWith("Map 0 failed 4 times");
   }
 
+  @Test
+  void aJobThatFailsEverywhereNamesAStorageOutageAndFailsAfterIt() {
+    ModelCluster pair = ModelCluster.withWorkers(2);
+    ModelJob single = createJobThatRunsOnlyOn("no-worker");
+    failOnFirstWorker(single, FailureCause.STORAGE_UNAVAILABLE, pair, 3_600_000);
+    pair.submitJob(single);
+
+    runInSteps(pair, 1_830_000);
+    assertThat(pair.getStatus(single).summary().waitingFor())
+        .startsWith("storage, which is unavailable");
+
+    runInSteps(pair, 1_770_000 + 60_000);
+    assertThat(pair.getStatus(single).summary().failure()).startsWith("Map 0 failed 4 times");
+  }
+
   private static void failOnFirstWorker(
       ModelJob job, FailureCause cause, ModelCluster cluster, long durationMillis) {
     long endMillis = cluster.getNowMillis() + durationMillis;
@@ -454,6 +470,16 @@ class RetryTest {
     assertThat(small.getStatus(single).summary().waitingFor())
         .isEqualTo("another worker to retry Map 0. The latest failure: USER_CODE: injected");
     assertThat(small.awaitCommit(single).attempts().started()).isLessThan(8);
+  }
+
+  @Test
+  void aLargeLastAttemptRunsBesideAHigherPriorityThatLeavesASlot() {
+    ModelCluster small = createClusterWithABusyFirstWorker(2, 1);
+    ModelJob single = submitLargeTaskThatRunsOnlyOn("worker-0", small);
+    small.runFor(100_000);
+
+    assertThat(small.getStatus(single).summary().state()).isEqualTo(JobState.COMMITTED);
+    assertThat(small.getStatus(single).attempts().started()).isLessThan(8);
   }
 
   @Test

@@ -99,7 +99,7 @@ class SaturationTest {
   }
 
   @Test
-  void aSlowSourceCausesNoRerunOrCopyWhileAnotherJobWaitsForSlots() {
+  void aSlowSourceCausesNoRerunOrPeerReplicaWhileAnotherJobWaitsForSlots() {
     ModelCluster cluster = ModelCluster.withWorkers(20);
     cluster.submitJob(new ModelJob("other", 5_000, 0));
     ModelJob job = new ModelJob("job", 100, 10);

@@ -12,6 +12,8 @@ import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.WorkerView;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Small shuffle files, which go to storage. */
 class StorageReplicaTest {
@@ -26,8 +28,10 @@ class StorageReplicaTest {
     job.replicasSucceed = true;
   }
 
-  @Test
-  void noFinishedMapRerunsWhenThreeHostsAreLostInTurn() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noFinishedMapRerunsWhenThreeHostsAreLostInTurn(boolean storageAcceptsReplicas) {
+    job.storageAcceptsReplicas = storageAcceptsReplicas;
     cluster.submitJob(job);
     cluster.runFor(3_300);
     for (int first = 0; first < 12; first += 4) {
@@ -37,6 +41,16 @@ class StorageReplicaTest {
     cluster.awaitCommit(job);
 
     assertThat(listRepeatedMaps()).isEmpty();
+  }
+
+  @Test
+  void mapsRerunWhenTheOriginalAndItsReplicaOnAPeerAreLost() {
+    job.storageAcceptsReplicas = false;
+    cluster.scheduleAction(
+        3_500, () -> cluster.workers.subList(0, 16).forEach(ModelWorker::killProcess));
+    cluster.runJob(job);
+
+    assertThat(listRepeatedMaps()).isNotEmpty();
   }
 
   @Test
@@ -112,8 +126,10 @@ class StorageReplicaTest {
     assertThat(reducerWorker.locationDeltaCount).isEqualTo(previousDeltaCount + 1);
   }
 
-  @Test
-  void replicasAreKnownAgainAfterAFailover() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replicasAreKnownAgainAfterAFailover(boolean storageAcceptsReplicas) {
+    job.storageAcceptsReplicas = storageAcceptsReplicas;
     cluster.scheduleAction(3_200, cluster::restartCoordinator);
     cluster.scheduleAction(3_900, () -> firstHost.forEach(ModelWorker::killProcess));
     cluster.submitJob(job);
@@ -123,8 +139,10 @@ class StorageReplicaTest {
     assertThat(listRepeatedMaps()).isEmpty();
   }
 
-  @Test
-  void noFinishedMapRerunsWhenHostsAreLostWithAndAfterTheLeader() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noFinishedMapRerunsWhenHostsAreLostWithAndAfterTheLeader(boolean storageAcceptsReplicas) {
+    job.storageAcceptsReplicas = storageAcceptsReplicas;
     job.mapCpuMillis = 3_000;
     cluster.submitJob(job);
     cluster.runFor(6_500);
@@ -149,8 +167,10 @@ class StorageReplicaTest {
         .containsOnly(3);
   }
 
-  @Test
-  void aNondeterministicMapKeepsItsVersionWhenItsWorkerIsLost() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNondeterministicMapKeepsItsVersionWhenItsWorkerIsLost(boolean storageAcceptsReplicas) {
+    job.storageAcceptsReplicas = storageAcceptsReplicas;
     job.deterministic = false;
     cluster.scheduleAction(5_600, firstHost.getFirst()::killProcess);
 

@@ -336,9 +336,11 @@ final class JobChecker {
           job.nondeterministic
               && job.request.getVerify() != VerifyMode.VERIFY_OFF
               && failure.contains("is nondeterministic");
+      int failureCount = parseFailureCount(failure);
       boolean retriesExhausted =
           (job.alwaysFailing || job.nondeterministic)
-              && parseFailureCount(failure) >= SimulatedJob.MAX_ATTEMPTS;
+              && failureCount >= SimulatedJob.MAX_ATTEMPTS
+              && failureCount <= SimulatedJob.MAX_ATTEMPTS * job.simulation.workers.size();
       // The job was accepted while no worker was connected, and only small ones have registered.
       boolean isRefused =
           job.slotsPerTask > 1 && !hasStartedAttempt && failure.startsWith("No worker can hold");

@@ -50,7 +50,7 @@ final class SimulatedJob {
   JobRequest request;
   final long extraOutputBytes;
   final JobChecker checker = new JobChecker(this);
-  private final Simulation simulation;
+  final Simulation simulation;
   private final EventLoop loop;
   private final double failureRate;
   private final int[] failureCounts;

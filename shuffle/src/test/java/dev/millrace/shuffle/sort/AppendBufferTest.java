@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -78,6 +79,27 @@ class AppendBufferTest {
     addBatch(buffer, batch, expected);
 
     assertSortedAndClear(buffer, expected);
+  }
+
+  @Test
+  void sortsABatchOfMillionsOfRecords() {
+    int recordCount = 4_300_000;
+    var batch = new RecordBatch(1, 0);
+    ByteBuffer key = ByteBuffer.allocate(Integer.BYTES);
+    for (int index = recordCount - 1; index >= 0; index--) {
+      batch.addRecord(key.putInt(0, index).array(), 0, Integer.BYTES, key.array(), 0, 0);
+    }
+    var buffer = new AppendBuffer(new TaskMemory(600 << 20));
+
+    assertThat(buffer.addRecords(batch, 0)).isEqualTo(recordCount);
+
+    int sortedCount = 0;
+    SortedRecords records = buffer.sortRecords();
+    while (records.nextKey()
+        && ByteBuffer.wrap(records.getKeyBytes()).getLong(records.getKeyOffset()) == sortedCount) {
+      sortedCount++;
+    }
+    assertThat(sortedCount).isEqualTo(recordCount);
   }
 
   private static String createText(Random random, int length) {

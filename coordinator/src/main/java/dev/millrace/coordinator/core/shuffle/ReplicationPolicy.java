@@ -102,8 +102,10 @@ final class ReplicationPolicy {
         mapMillis
             * (2 * maps.getTaskCount() - job.getAvailableOutputCount())
             / Math.max(1, cluster.getSlotCount());
+    // The prior alone does not justify a transfer that competes with fetches.
+    double prior = job.getFetchingReducers().isEmpty() ? PRIOR_LOSS_PROBABILITY : 0;
     double lossProbability =
-        (worker.isReclaimable() ? RECLAIMABLE_LOSS_PROBABILITY : PRIOR_LOSS_PROBABILITY)
+        (worker.isReclaimable() ? RECLAIMABLE_LOSS_PROBABILITY : prior)
             + remainingMillis * lossCount / Math.max(1, workerMillis);
     // Waits for a busy disk lengthen a map, but must not justify more replicas.
     double rerunMillis =

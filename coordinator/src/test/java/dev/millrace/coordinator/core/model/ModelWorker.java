@@ -186,6 +186,12 @@ public final class ModelWorker {
         .count();
   }
 
+  public boolean hasReplicaOf(ModelWorker source) {
+    return source.receivedStarts.stream()
+        .map(start -> finished.get(start.getAttempt()))
+        .anyMatch(entry -> entry != null && entry.hasShuffleFile());
+  }
+
   public boolean hasJobState() {
     return !jobs.isEmpty() || !finished.isEmpty() || !attempts.isEmpty();
   }
