@@ -44,3 +44,38 @@ One at a time, against 300 seeds with up to 40 partitions on one to six workers.
 | A new leader ignores the groups in a registration | Nothing: it only miscounts slots. A unit test covers it | 0 |
 
 The simulation also found a real one: a job's end cancelled only the current members.
+
+## Partitions of unequal size
+
+On 60 machines the rollup's maps ended at 18.7 s and its reducers at 24.8 s, although four fifths of them had ended by 20 s ([where-the-time-goes.md](../experiments/where-the-time-goes.md)).
+24 partitions with 30 times the work were grouped like the others, some with each other, and some on the slowest machines.
+
+| Option | Verdict |
+|---|---|
+| Each map reports all sizes | M x R numbers through the coordinator. Not built |
+| Divide a group once its reducer knows its sizes | The heavy partition would be fetched twice, after the last map. Not built |
+| **Each map reports up to 128 partitions with three times its mean** | Chosen. The coordinator keeps one sum for each, and logs nothing |
+| The largest member of a group first | The protocol defines the current member by index. A group's total is bounded now, so the order would not move its end. Not built |
+
+Sizes are logical bytes, because a frequent key compresses best. A fixed cost of 8 MiB for each file matched the rollup, but by arithmetic hides the skew of a job
+with expensive reducers. Overrating skew only isolates a few more partitions, so it is 1 MiB.
+
+Seconds from the last map to the commit in the model: 60 workers of four slots whose processors differ twofold, 5,040 x 2,000 tasks, and 24 partitions each of 30, 12, 7 and 4 times the size. Six seeds:
+
+| Groups | Seconds |
+|---|---|
+| By count | 4.9, 5.7, 7.3, 5.2, 4.4, 4.9 |
+| **By size, heavy partitions first and on fast workers** | 3.1, 2.4, 2.1, 2.4, 2.1, 2.2 |
+
+With real processes, six workers of four slots shared four cores. The job had 220 x 200 tasks, waited 0.5 ms for each value, and had eight keys with 45% of the values.
+Seconds from the last map to the last reducer, alternating, with new keys for each pair and checked totals. The first pairs ran on cold executors:
+
+| Groups | Seconds |
+|---|---|
+| By count | 10.5, 5.8, 6.6, 3.2, 3.4, 3.3 |
+| By size | 7.9, 4.5, 3.5, 2.7, 2.6, 2.6 |
+
+Balancing, order and the choice of workers were not measured apart. What remains is the heaviest partition itself.
+
+Two suspects were not on the critical path. The 314 slot-seconds of fetching are about what 216 groups wait for the last map, 1.3 s each, and the groups that were examined ended their first member 0.2 to 0.6 s after it.
+Syncs already overlap, three in a slot, and the commit's 2,000 renames run 64 at a time, in 0.25 s with their verification.

@@ -140,3 +140,18 @@ are allowed while the first queued task has no such worker. The deletions togeth
 
 The search for a reducer to displace ended with a scan of all fetching reducers, in every pass in which the map stayed blocked. It now probes the 64 youngest,
 and then 64 of the job's workers in rotation, so a map that only one worker may run still reaches it.
+
+## Small shuffles
+
+After a loss on 60 machines, 872 reruns ran only 120 at a time on 168 slots. A group that waits for a lost source counts as fetching, so the limit protected it, although
+it would fetch its 19 MB again in a fraction of a map's time. Model seconds, with 6 of 20 workers silenced at the last maps and no replicas, for four seeds:
+
+| The limit on displacing reruns | Seconds | Preempted members |
+|---|---|---|
+| Always applies | 33.6, 30.6, 38.9, 39.5 | 189, 144, 175, 876 |
+| **Not to a shuffle of up to 32 MiB for each slot** | 32.6, 31.0, 31.6, 31.5 | 477, 441, 490, 1,272 |
+
+Killed workers, and either fault with replicas, gave the same times under both rules. Comparing the fetch at 1 Gbit/s with a map's duration failed `PreemptionTest`, with 668 members
+against 224: the rule also applied to its full shuffle on saturated disks. This has not run on machines.
+
+Running maps beside waiting reducers would avoid the preemptions. It was not built: a waiting reducer keeps its thread's buffers, and an unshared executor would need a second heap.

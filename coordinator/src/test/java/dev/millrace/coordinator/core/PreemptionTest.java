@@ -65,6 +65,23 @@ class PreemptionTest {
   }
 
   @Test
+  void rerunsTakeEverySlotFromTheReducersOfASmallShuffle() {
+    ModelCluster cluster = ModelCluster.withWorkers(16);
+    ModelJob job = new ModelJob("job", 320, 16);
+    job.segmentBytes = 10_000;
+    cluster.isFetchBlocked = (_, source) -> cluster.workers.indexOf(source) < 4;
+    job.request.setBackupsEnabled(false);
+    cluster.submitJob(job);
+    cluster.runUntil(() -> cluster.getStatus(job).summary().maps().finished() == job.mapCount);
+    cluster.runFor(1_500);
+
+    cluster.workers.subList(0, 4).forEach(ModelWorker::killProcess);
+    cluster.runFor(500);
+
+    assertThat(cluster.getStatus(job).summary().maps().running()).isEqualTo(12);
+  }
+
+  @Test
   void aRerunFindsTheOnlyReducerThatItMayDisplaceBehindManyYoungerOnes() {
     ModelCluster cluster = ModelCluster.withWorkers(200);
     ModelJob job = new ModelJob("job", 200, 200);

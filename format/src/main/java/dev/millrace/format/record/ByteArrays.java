@@ -91,15 +91,6 @@ public final class ByteArrays {
     return Math.min(maxLength, length + (Long.numberOfTrailingZeros(difference) >>> 3));
   }
 
-  /** Loads a range into the cache. The caller must store the result, or the loads are removed. */
-  public static int loadCacheLines(byte[] bytes, int start, int end) {
-    int sum = 0;
-    for (int offset = start; offset < end; offset += CACHE_LINE_BYTES) {
-      sum += bytes[offset];
-    }
-    return sum;
-  }
-
   /** Writes an unsigned LEB128 varint and returns the offset after it. */
   public static int writeVarint(byte[] bytes, int offset, long value) {
     while ((value & ~0x7FL) != 0) {

@@ -12,7 +12,6 @@ import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.protocol.PartitionGroups;
-import dev.millrace.protocol.message.JobRequest;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -50,7 +49,7 @@ final class PartitionGrouper {
         other -> other.isPending() && !mustRunAlone(other) && filter.test(other);
     Task task = chooseTask(next, worker, sizes.getHeavyTasks(), canStart);
     int size = computeGroupSize(stage, worker, cluster);
-    int maxSize = size == 1 ? 1 : Math.max(size, computeMaxSize(job, job.getHeapBytes(worker)));
+    int maxSize = size == 1 ? 1 : Math.max(size, computeMaxSize(job, worker));
     double freeWeight = size - sizes.getWeight(task.getIndex());
     List<Task> tasks = stage.getTasks();
     int firstIndex = task.getIndex();
@@ -112,15 +111,13 @@ final class PartitionGrouper {
 
   /** Returns the size that spreads partitions over all healthy slots, in the fewest equal waves. */
   private static int dividePartitions(int partitionCount, Job job, Worker worker, Cluster cluster) {
-    JobRequest request = job.getLedger().getRequest();
-    long groupsPerWorker = worker.getSlotCount() / worker.countSlots(request);
+    long groupsPerWorker = worker.getSlotCount() / job.countSlots(worker);
     long groupsPerWave =
         Math.max(1, cluster.getHealthySlotCount() * groupsPerWorker / worker.getSlotCount());
     if (partitionCount < 2 * groupsPerWave) {
       return 1; // Groups of two would leave up to half of the slots idle.
     }
-    long heapBytes = job.getHeapBytes(worker);
-    long waveCount = Math.ceilDiv(partitionCount, groupsPerWave * computeMaxSize(job, heapBytes));
+    long waveCount = Math.ceilDiv(partitionCount, groupsPerWave * computeMaxSize(job, worker));
     return (int) Math.ceilDiv(partitionCount, groupsPerWave * waveCount);
   }
 
@@ -142,10 +139,10 @@ final class PartitionGrouper {
     }
   }
 
-  private static int computeMaxSize(Job job, long heapBytes) {
+  private static int computeMaxSize(Job job, Worker worker) {
     long maxBytes =
         Math.max(
-            (long) (SEGMENT_HEAP_FRACTION * (double) heapBytes),
+            (long) (SEGMENT_HEAP_FRACTION * (double) job.getHeapBytes(worker)),
             MIN_READ_BYTES * job.getMaps().getTaskCount());
     return Math.clamp(maxBytes / job.estimatePartitionBytes(), 1, PartitionGroups.MAX_MEMBER_COUNT);
   }

@@ -45,6 +45,7 @@ final class Preemptor {
   // The limit on the running repeated maps that displace their job's reducers at any cost.
   private static final double MAX_DISPLACED_SLOT_FRACTION = 0.25;
   private static final int MIN_DISPLACEMENT_LIMIT = 4;
+  private static final long MAX_REFETCHED_BYTES_PER_SLOT = 32 << 20;
 
   /** Small jobs of its rank leave a task alone once it has been preempted this often. */
   private static final int MAX_PREEMPTIONS_FOR_SMALL_JOBS = 2;
@@ -295,9 +296,9 @@ final class Preemptor {
   }
 
   /**
-   * Selects the reducers whose slots a map of their own job may take: any fetching one while few
-   * repeated maps run, and otherwise only one that has fetched briefly. A displaced group restarts
-   * as the youngest, so the older groups keep what they have fetched.
+   * Selects the reducers whose slots a map of their own job may take: any fetching one if the
+   * shuffle is small or few repeated maps run, and otherwise only one that has fetched briefly. A
+   * displaced group restarts as the youngest, so the older groups keep what they have fetched.
    */
   private Predicate<Assignment> selectDisplaceableReducers(Stage stage) {
     Job job = stage.getJob();
@@ -309,8 +310,10 @@ final class Preemptor {
         stage.getRunning().stream()
             .filter(map -> map.getReason() != AttemptReason.FIRST && !map.isStraggling())
             .count();
-    return repeatedMapCount
-            < Math.max(MIN_DISPLACEMENT_LIMIT, MAX_DISPLACED_SLOT_FRACTION * assignmentCount)
+    long shuffleBytes = job.estimatePartitionBytes() * job.getReduces().getTaskCount();
+    return shuffleBytes <= MAX_REFETCHED_BYTES_PER_SLOT * cluster.getHealthySlotCount()
+            || repeatedMapCount
+                < Math.max(MIN_DISPLACEMENT_LIMIT, MAX_DISPLACED_SLOT_FRACTION * assignmentCount)
         ? Assignment::isFetching
         : this::hasFetchedBriefly;
   }

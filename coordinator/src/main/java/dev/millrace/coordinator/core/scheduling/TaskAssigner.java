@@ -234,7 +234,7 @@ final class TaskAssigner {
     }
     Task task = scans.findCachedMap(worker, map -> mayTakeSlot(map, entry, worker));
     if (task != null) {
-      startAssignment(List.of(task), worker);
+      startAssignment(List.of(task), worker, StartAttempt.newBuilder());
       entry.state().slotWait().restart();
       queue.getState(task.getJob()).slotWait().restart();
     }
@@ -297,7 +297,8 @@ final class TaskAssigner {
     startAssignment(
         PartitionGrouper.formGroup(
             task, worker, cluster, other -> placement.getFilter().allowsTask(other, worker)),
-        worker);
+        worker,
+        StartAttempt.newBuilder());
 
     if (cluster.hasComparableHosts()) {
       tailGuard.onAttemptStarted(entry.job(), entry.state().age().getElapsedMillis());
@@ -306,10 +307,6 @@ final class TaskAssigner {
     if (hasBacklog && task.getLocalHosts().contains(worker.getHost())) {
       entry.state().localityWait().setRunning(false);
     }
-  }
-
-  private void startAssignment(List<Task> tasks, Worker worker) {
-    startAssignment(tasks, worker, StartAttempt.newBuilder());
   }
 
   private void startAssignment(List<Task> tasks, Worker worker, StartAttempt.Builder hints) {
