@@ -42,7 +42,7 @@ Plain degree is the wrong order with one reducer: it would move 600 times before
 
 The first three show what the 15% limit had hidden. The last needs neither it nor the 8 s. Its wait is capped at 60 s: uncapped, it doubled with each move, and the simulation found jobs that never ended.
 
-**Disk space.** Each job's map output is extrapolated from its finished maps, and reserved in order. Two jobs that fit only in turn now need no rerun in the model. Outputs are deleted only after
+**Disk space** (since replaced by [eviction](decommissioning.md)). Each job's map output is extrapolated from its finished maps, and reserved in order. Two jobs that fit only in turn now need no rerun in the model. Outputs are deleted only after
 5 s of nothing but faults, because free space is reported late and workers may share a disk. Spills are not reserved: their size is unknown until the reducers run, and they can continue in storage, which needs no estimate.
 Map output cannot, because workers serve it from their disks.
 

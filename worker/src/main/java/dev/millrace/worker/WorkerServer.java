@@ -117,10 +117,7 @@ public final class WorkerServer implements AutoCloseable {
     return new WorkerServer(disks, shuffleServer, daemon, options.decommissionTimeout());
   }
 
-  /**
-   * Makes {@link #runUntilClosed} return once nothing depends on this worker, and returns the
-   * timeout for that.
-   */
+  /** Makes {@link #runUntilClosed} return within the returned timeout. */
   Duration startDecommission() {
     LOG.info("Decommissioning within {} ms", decommissionTimeout.toMillis());
     daemon.startDecommission(decommissionTimeout);

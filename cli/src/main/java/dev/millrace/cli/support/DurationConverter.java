@@ -1,6 +1,6 @@
 package dev.millrace.cli.support;
 
-import dev.millrace.protocol.config.Durations;
+import dev.millrace.protocol.config.ConfigKey;
 import java.time.Duration;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -10,7 +10,7 @@ public final class DurationConverter implements ITypeConverter<Duration> {
   @Override
   public Duration convert(String text) {
     try {
-      return Durations.parseDuration(text);
+      return ConfigKey.parseDuration(text);
     } catch (IllegalArgumentException e) {
       throw new TypeConversionException(e.getMessage());
     }

@@ -1,5 +1,8 @@
 package dev.millrace.protocol.config;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.time.Duration;
 import java.nio.file.Path;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +14,32 @@ import org.jspecify.annotations.Nullable;
  * @param parser throws {@link IllegalArgumentException} for an invalid value
  */
 public record ConfigKey<T>(String name, @Nullable String defaultText, Function<String, T> parser) {
+  private static final Pattern DURATION_PART = Pattern.compile("\\G(\\d{1,7})(ms|s|m|h|d)");
+
+  /** Parses a duration such as 500ms, 30s, 10m or 1h30m. */
+  public static Duration parseDuration(String text) {
+    Matcher matcher = DURATION_PART.matcher(text);
+    Duration total = Duration.ZERO;
+    int end = 0;
+    while (matcher.find()) {
+      long amount = Long.parseLong(matcher.group(1));
+      total =
+          switch (matcher.group(2)) {
+            case "ms" -> total.plusMillis(amount);
+            case "s" -> total.plusSeconds(amount);
+            case "m" -> total.plusMinutes(amount);
+            case "h" -> total.plusHours(amount);
+            default -> total.plusDays(amount);
+          };
+      end = matcher.end();
+    }
+    if (end == 0 || end != text.length()) {
+      throw new IllegalArgumentException(
+          "expected a duration such as 30s, 10m or 1h30m, but got '" + text + "'");
+    }
+    return total;
+  }
+
   static ConfigKey<String> ofText(String name, @Nullable String defaultText) {
     return new ConfigKey<>(name, defaultText, text -> text);
   }

@@ -90,7 +90,7 @@ public final class ConfigKeys {
 
   /** How long a worker may stay after SIGTERM. */
   public static final ConfigKey<Duration> WORKER_DECOMMISSION_TIMEOUT =
-      registerKey(new ConfigKey<>("worker.decommission-timeout", "25s", Durations::parseDuration));
+      registerKey(new ConfigKey<>("worker.decommission-timeout", "25s", ConfigKey::parseDuration));
 
   public static final ConfigKey<Path> WORKER_DATA_DIRECTORY =
       registerKey(ofPath("worker.data-directory"));

@@ -53,6 +53,10 @@ public final class StorageReplicas {
 
     /** Returns a local directory that is deleted with the job. */
     Path getLocalDirectory();
+
+    default long getFreeBytes() {
+      return getLocalDirectory().toFile().getUsableSpace();
+    }
   }
 
   private final DefineJob definition;
@@ -103,7 +107,7 @@ public final class StorageReplicas {
 
   boolean shouldDownload(ShuffleFileInfo file) {
     return downloads.containsKey(file.getStorageId())
-        || access.getLocalDirectory().toFile().getUsableSpace() / MIN_FREE_FILE_COUNT
+        || access.getFreeBytes() / MIN_FREE_FILE_COUNT
             > file.getLength();
   }
 

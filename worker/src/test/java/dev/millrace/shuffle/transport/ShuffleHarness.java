@@ -86,6 +86,7 @@ final class ShuffleHarness
   final ShuffleKeys keys;
 
   final AtomicInteger rejectedSegmentCount = new AtomicInteger();
+  volatile long freeBytes = Long.MAX_VALUE;
   final AtomicInteger storageAccessCount = new AtomicInteger();
   final BlockingQueue<OutputLost> losses = new LinkedBlockingQueue<>();
   final BlockingQueue<String> failures = new LinkedBlockingQueue<>();
@@ -180,6 +181,11 @@ final class ShuffleHarness
   @Override
   public Path getLocalDirectory() {
     return directory;
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return freeBytes;
   }
 
   void publishFile(ShuffleSource source, ShuffleFileInfo file) {

@@ -208,8 +208,24 @@ final class ShuffleTest {
   @ParameterizedTest
   @ValueSource(strings = {"none", "flip", "truncate", "delete", "swap"})
   void hedgesASilentSourceAtStorageWhichOneWorkerReadsOnce(String damage) throws Exception {
+    assertThat(countStorageAccesses(damage, Long.MAX_VALUE)).as("one upload and one download").isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "flip", "truncate", "delete", "swap"})
+  void streamsAReplicaForWhichTheDiskHasNoRoom(String damage) throws Exception {
+    int accessCount = countStorageAccesses(damage, 0);
+
+    if (damage.equals("none")) {
+      assertThat(accessCount).as("one upload, and each reducer's index and range").isEqualTo(5);
+    }
+  }
+
+  /** Checks the rows of two reducers that need a replica in storage with {@code damage}. */
+  private int countStorageAccesses(String damage, long freeBytes) throws Exception {
     try (var harness = new ShuffleHarness(directory, 3, 1, true);
         ServerSocket silent = new ServerSocket(0, 9, InetAddress.getLoopbackAddress())) {
+      harness.freeBytes = freeBytes;
       ShuffleHarness.Server lost = harness.startServer("lost");
       ShuffleHarness.Server survivor = harness.startServer("survivor");
       for (int mapIndex = 0; mapIndex < 3; mapIndex++) {
@@ -238,7 +254,7 @@ final class ShuffleTest {
 
       assertThat(rows.get()).isEqualTo("key\t0\nkey\t1\nkey\t2\n");
       assertThat(harness.startReduce(0).get()).isEqualTo(rows.get());
-      assertThat(harness.storageAccessCount).as("one upload and one download").hasValue(2);
+      return harness.storageAccessCount.get();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.cluster;
 
+import java.util.stream.Stream;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.protocol.log.ClusterSize;
@@ -122,7 +123,7 @@ public final class Cluster {
 
   /** Returns whether a worker that only the previous leader has seen may still register. */
   public boolean expectsUnknownWorker() {
-    return knownSize.getWorkerCount() < inheritedSize.getWorkerCount();
+    return knownSize.getWorkerCount() < inheritedSize.getWorkerCount() || knownSize.getMaxTaskMemoryBytes() < inheritedSize.getMaxTaskMemoryBytes();
   }
 
   /** Like {@link #expectsUnknownWorker}, for a worker on a host without a known one. */
@@ -136,17 +137,18 @@ public final class Cluster {
         absentWorkers.keySet().stream().filter(worker -> !worker.isConnected()).toList();
     long leftHostCount =
         left.stream().map(Worker::getHost).filter(lostHosts::containsKey).distinct().count();
-    knownSize = buildSize(getWorkerCount() + left.size(), hostCount + (int) leftHostCount);
+    long maxMemoryBytes = Stream.concat(getWorkers().stream(), left.stream()).mapToLong(Worker::getTaskMemoryBytes).reduce(0, Math::max);
+    knownSize = buildSize(getWorkerCount() + left.size(), hostCount + (int) leftHostCount, maxMemoryBytes);
     if (clock.getActiveMillis() >= RESTART_TIMEOUT_MILLIS) {
       inheritedSize = ClusterSize.getDefaultInstance();
     }
     return buildSize(
         Math.max(knownSize.getWorkerCount(), inheritedSize.getWorkerCount()),
-        Math.max(knownSize.getHostCount(), inheritedSize.getHostCount()));
+        Math.max(knownSize.getHostCount(), inheritedSize.getHostCount()), Math.max(maxMemoryBytes, inheritedSize.getMaxTaskMemoryBytes()));
   }
 
-  private static ClusterSize buildSize(int workerCount, int hostCount) {
-    return ClusterSize.newBuilder().setWorkerCount(workerCount).setHostCount(hostCount).build();
+  private static ClusterSize buildSize(int workerCount, int hostCount, long maxMemoryBytes) {
+    return ClusterSize.newBuilder().setWorkerCount(workerCount).setHostCount(hostCount).setMaxTaskMemoryBytes(maxMemoryBytes).build();
   }
 
   public Set<Worker> getSuspectWorkers() {

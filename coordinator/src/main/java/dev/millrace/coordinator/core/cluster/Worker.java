@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.cluster;
 
+import dev.millrace.protocol.message.Decommission;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.WorkerView;
@@ -288,6 +289,12 @@ public final class Worker extends Attachable {
 
   public void sendMessage(CoordinatorMessage.Builder message) {
     outbox.sendMessage(connectionId, message);
+  }
+
+  /** Tells it to exit within {@code timeoutMillis}. */
+  public void requestDeparture(long timeoutMillis) {
+    var command = Decommission.newBuilder().setRemainingMillis(timeoutMillis);
+    sendMessage(CoordinatorMessage.newBuilder().setDecommission(command));
   }
 
   public long getFreeDiskBytes() {

@@ -176,6 +176,20 @@ public final class Attempt {
     return getStepDurations().isBehindPeers(this, nowMillis);
   }
 
+  /** Requires a running attempt. Returns 0 while nothing is known. */
+  public double estimateRemainingMillis(long nowMillis, int slotCount) {
+    ProgressMeter meter = getProgress();
+    double typicalMillis = getStage().getDurations().estimateMedianMillis(this);
+    double phaseMillis = (1 - meter.getFraction()) * meter.getPhaseMillis();
+    if (isFetching()) {
+      Stage maps = getJob().getMaps();
+      long waveCount = maps.getPending().size() / Math.max(1, slotCount);
+      return waveCount * maps.getDurations().getTypicalMillis() + phaseMillis + typicalMillis;
+    }
+    long elapsedMillis = isWaitingInGroup ? 0 : meter.getStepMillis(nowMillis);
+    return phaseMillis > 0 ? phaseMillis : Math.max(0, typicalMillis - elapsedMillis);
+  }
+
   public void setStraggling(boolean straggling) {
     isStraggling = straggling;
   }

@@ -220,11 +220,8 @@ public final class RequestHandler {
                   DrainChanged.newBuilder()
                       .setWorkerId(request.workerId())
                       .setDraining(request.draining())));
-      scheduler.onDrainChanged(request.workerId(), state.isDraining(request.workerId()));
     }
-    if (request.withinMillis() != null && state.isDraining(request.workerId())) {
-      scheduler.decommissionWorker(request.workerId(), request.withinMillis());
-    }
+    scheduler.onDrainChanged(request.workerId(), state.isDraining(request.workerId()), request.withinMillis());
     return requireNonNull(scheduler.findWorker(request.workerId()));
   }
 

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.recovery;
 
+import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.Job;
@@ -8,7 +9,6 @@ import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +23,7 @@ public final class FailoverGrace {
   private static final long ABSENT_WORKER_QUIET_MILLIS = 3_000;
 
   private final CoreConfig config;
+  private final DurableState state;
   private final LogicalClock clock;
   private final TaskGraph graph;
   private final ExtraWorkGate gate;
@@ -31,18 +32,19 @@ public final class FailoverGrace {
   private long startMillis = Long.MAX_VALUE;
   private long lastRegistrationMillis = -1;
 
-  public FailoverGrace(CoreConfig config, LogicalClock clock, TaskGraph graph, ExtraWorkGate gate) {
+  public FailoverGrace(CoreConfig config, DurableState state, LogicalClock clock, TaskGraph graph, ExtraWorkGate gate) {
     this.config = config;
+    this.state = state;
     this.clock = clock;
     this.graph = graph;
     this.gate = gate;
   }
 
   /** Requires a job that was added with {@link Job.Hold#ALL_TASKS}. */
-  public void addJob(Job job, Predicate<String> hasDeparted) {
+  public void addJob(Job job) {
     Stream.of(job.getMaps(), job.getReduces())
         .flatMap(stage -> stage.getWinners().streamWinners())
-        .filter(winner -> !hasDeparted.test(winner.getWorkerId()))
+        .filter(winner -> !state.hasDeparted(winner.getWorkerId()))
         .forEach(winner -> absentWorkerIds.add(winner.getWorkerId()));
   }
 

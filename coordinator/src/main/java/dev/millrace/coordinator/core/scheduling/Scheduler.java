@@ -15,7 +15,6 @@ import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.graph.Timeline;
 import dev.millrace.coordinator.core.recovery.BackupPolicy;
-import dev.millrace.coordinator.core.recovery.DecommissionPolicy;
 import dev.millrace.coordinator.core.recovery.DiskSpacePolicy;
 import dev.millrace.coordinator.core.recovery.FailoverGrace;
 import dev.millrace.coordinator.core.recovery.FetchFailurePolicy;
@@ -84,7 +83,6 @@ public final class Scheduler {
   private final BackupPolicy backups;
   private final SlowSourcePolicy slowSources;
   private final FailoverGrace grace;
-  private final DecommissionPolicy decommissions;
   private final JobQueue queue;
   private final SharedScans scans = new SharedScans();
   private final TaskAssigner assigner;
@@ -115,11 +113,10 @@ public final class Scheduler {
     backups = new BackupPolicy(clock, cluster, liveness, graph, gate);
     slowSources = new SlowSourcePolicy(cluster, liveness, graph, catalog, gate);
     diskSpace = new DiskSpacePolicy(clock, cluster, graph, catalog);
-    grace = new FailoverGrace(config, clock, graph, gate);
-    decommissions = new DecommissionPolicy(state, outbox, clock, cluster, graph, catalog);
+    grace = new FailoverGrace(config, state, clock, graph, gate);
     queue = new JobQueue(clock, cluster);
     assigner = new TaskAssigner(clock, cluster, estimator, graph, queue, scans, sampler);
-    membership = new WorkerMembership(state, outbox, cluster, liveness, graph, catalog);
+    membership = new WorkerMembership(state, outbox, clock, cluster, liveness, graph, catalog);
     times = new TimeRecorder(outbox, clock, cluster);
     ends =
         new EndEstimator(state.getHistory(), clock, cluster, graph, queue::getEffectiveRank, times);
@@ -135,7 +132,7 @@ public final class Scheduler {
     catalog.addJob(job);
     scans.addJob(job);
     if (recovered) {
-      grace.addJob(job, decommissions::hasDeparted);
+      grace.addJob(job);
       retries.addRecoveredJob(job);
     } else {
       unusableWorkers.addSubmittedJob(job);
@@ -174,19 +171,14 @@ public final class Scheduler {
     isPassDue = true;
   }
 
-  public void onDrainChanged(String workerId, boolean isDraining) {
+  public void onDrainChanged(String workerId, boolean isDraining, @Nullable Long withinMillis) {
     Worker worker = cluster.findWorker(workerId);
     if (worker != null) {
+      if (isDraining && withinMillis != null) {
+        worker.requestDeparture(withinMillis);
+      }
       cluster.setDraining(worker, isDraining);
       isPassDue = true;
-    }
-  }
-
-  /** Tells a connected worker to exit within {@code timeoutMillis}. */
-  public void decommissionWorker(String workerId, long timeoutMillis) {
-    Worker worker = cluster.findWorker(workerId);
-    if (worker != null) {
-      DecommissionPolicy.requestDeparture(worker, timeoutMillis);
     }
   }
 
@@ -201,7 +193,6 @@ public final class Scheduler {
               : null;
       if (admitted != null) {
         inventories.adoptInventory(admitted, message.getRegister());
-        decommissions.onRegistration(admitted, message.getRegister());
         grace.onRegistration(admitted);
         hasNewWorkers = true;
       }
@@ -215,7 +206,7 @@ public final class Scheduler {
       case OUTPUT_LOST -> catalog.onOutputLost(worker, message.getOutputLost());
       case SHUFFLE_FILE_WRITTEN -> catalog.onFileWritten(worker, message.getShuffleFileWritten());
       case LOCATION_REQUEST -> catalog.onLocationRequest(worker, message.getLocationRequest());
-      case DECOMMISSION -> decommissions.onNotice(worker, message.getDecommission());
+      case DECOMMISSION -> membership.onNotice(worker, message.getDecommission());
       // A repeated registration is stale, and the server handles the others.
       case REGISTER,
           INVENTORY_PART,
@@ -373,7 +364,7 @@ public final class Scheduler {
     gate.reviewWork();
     backups.checkSilentWorkers();
     catalog.replicateFiles();
-    decommissions.checkWorkers();
+    cluster.getWorkers().stream().filter(Worker::hasAnnouncedDeparture).forEach(membership::checkDeparture);
     slowSources.checkSources();
     diskSpace.checkJobs();
     queue.refreshTimedRanks();

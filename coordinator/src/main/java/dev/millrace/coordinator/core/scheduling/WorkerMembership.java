@@ -1,5 +1,9 @@
 package dev.millrace.coordinator.core.scheduling;
 
+import dev.millrace.protocol.message.Decommission;
+import dev.millrace.coordinator.core.graph.Attempt;
+import dev.millrace.coordinator.core.graph.Assignment;
+import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.LivenessMonitor;
 import dev.millrace.coordinator.core.cluster.Worker;
@@ -24,13 +28,14 @@ import java.util.SequencedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Registers workers, releases the state of lost ones, and describes both kinds. */
+/** Registers and decommissions workers, releases the state of lost ones, and describes them. */
 final class WorkerMembership {
   private static final int MAX_SLOT_COUNT = 4_096;
   private static final int MAX_LOST_WORKER_VIEWS = 1_000;
 
   private final DurableState state;
   private final Outbox outbox;
+  private final LogicalClock clock;
   private final Cluster cluster;
   private final LivenessMonitor liveness;
   private final TaskGraph graph;
@@ -44,12 +49,14 @@ final class WorkerMembership {
   WorkerMembership(
       DurableState state,
       Outbox outbox,
+      LogicalClock clock,
       Cluster cluster,
       LivenessMonitor liveness,
       TaskGraph graph,
       MapOutputTracker catalog) {
     this.state = state;
     this.outbox = outbox;
+    this.clock = clock;
     this.cluster = cluster;
     this.liveness = liveness;
     this.graph = graph;
@@ -87,6 +94,10 @@ final class WorkerMembership {
         cluster.addWorker(connectionId, register, state.isDraining(register.getWorkerId()));
     liveness.onMessage(worker);
     lostWorkers.remove(worker.getId());
+    if (register.hasDecommission()) {
+      onNotice(worker, register.getDecommission());
+    }
+    logDeparture(worker);
     worker.sendMessage(
         CoordinatorMessage.newBuilder()
             .setRegistered(
@@ -95,6 +106,22 @@ final class WorkerMembership {
                     .setEpoch(state.getLeader().getEpoch())
                     .setHeartbeatIntervalMillis(liveness.getHeartbeatIntervalMillis())));
     return worker;
+  }
+
+  void onNotice(Worker worker, Decommission notice) {
+    cluster.announceDeparture(worker, notice.getRemainingMillis());
+    logDeparture(worker);
+  }
+
+  /** Moves the attempts that {@code worker} cannot finish, and releases it once nothing needs it. */
+  void checkDeparture(Worker worker) {
+    for (Assignment assignment : graph.listAssignments(worker)) {
+      assignment.getJob().runIsolated(() -> cancelLateMembers(assignment, worker));
+    }
+    if (graph.listAssignments(worker).isEmpty() && catalog.countOutputs(worker) == 0) {
+      // A successor must find the worker's results and replicas in the log.
+      outbox.runWhenDurable(() -> worker.requestDeparture(0));
+    }
   }
 
   void disconnectWorker(Worker worker, String cause) {
@@ -150,6 +177,25 @@ final class WorkerMembership {
               "it has not registered with this leader"));
     }
     return worker != null ? describeWorker(worker) : lostWorkers.get(workerId);
+  }
+
+  private void cancelLateMembers(Assignment assignment, Worker worker) {
+    List<Attempt> members = assignment.listRunningMembers();
+    long nowMillis = clock.getActiveMillis();
+    double endMillis = nowMillis;
+    for (int index = 0; index < members.size(); index++) {
+      endMillis += members.get(index).estimateRemainingMillis(nowMillis, cluster.getHealthySlotCount());
+      if (assignment.isQueued() || endMillis > worker.getDepartureMillis()) {
+        graph.cancelAttempts(members.subList(index, members.size()).reversed(), "Its worker leaves before it can finish");
+        return;
+      }
+    }
+  }
+
+  private void logDeparture(Worker worker) {
+    if (state.hasDeparted(worker.getId()) != worker.hasAnnouncedDeparture()) {
+      outbox.appendRecord(DurableState.buildDeparture(worker.getId(), worker.hasAnnouncedDeparture()));
+    }
   }
 
   private @Nullable String findRefusal(Register register, @Nullable Worker previous) {

@@ -113,6 +113,11 @@ public final class DurableState {
     leader = elected;
   }
 
+  public static LogRecord.Builder buildDeparture(String workerId, boolean hasDeparted) {
+    var change = DepartureChanged.newBuilder().setWorkerId(workerId).setDeparted(hasDeparted);
+    return LogRecord.newBuilder().setDepartureChanged(change);
+  }
+
   private void changeDeparture(DepartureChanged change) {
     departedWorkerIds.remove(change.getWorkerId());
     if (change.getDeparted()) {
@@ -183,12 +188,7 @@ public final class DurableState {
           LogRecord.newBuilder()
               .setDrainChanged(DrainChanged.newBuilder().setWorkerId(workerId).setDraining(true)));
     }
-    for (String workerId : departedWorkerIds) {
-      snapshot.addRecord(
-          LogRecord.newBuilder()
-              .setDepartureChanged(
-                  DepartureChanged.newBuilder().setWorkerId(workerId).setDeparted(true)));
-    }
+    departedWorkerIds.forEach(workerId -> snapshot.addRecord(buildDeparture(workerId, true)));
     for (UnownedStaging staging : unownedStaging.values()) {
       snapshot.addRecord(LogRecord.newBuilder().setStagingTracked(staging));
     }
