@@ -25,7 +25,9 @@ The price: no last attempt waits for a worker that is restarted by SIGTERM. `dra
 `bench/timeline/churn_workers.py`: 4 workers of one slot on 4 pinned processors, 360 MB fully shuffled, 120 maps and 120 reducers of about 1 s of computing, `file:` storage.
 Each worker lives a third of the healthy time. Replacements start cold, on the same processors, and none is `worker.reclaimable`. The machine's other processors were busy.
 
-RESULTS
+| Run | Healthy | With notice | Without |
+|---|---|---|---|
+| 1 | 61.7 s | 67.4 s (1.09x) | 69.2 s (1.12x) |
 
 No scheduling change was needed. Without notice, no finished map ran again, because these outputs are cheap to replicate beside their computing time.
 What remains is a new worker's first task (2 to 4 s against 1 s), and the rule that it joins a stage only while 5 s of it are queued.

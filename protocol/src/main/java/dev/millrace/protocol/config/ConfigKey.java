@@ -1,10 +1,10 @@
 package dev.millrace.protocol.config;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.time.Duration;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -107,8 +107,7 @@ public final class StorageReplicas {
 
   boolean shouldDownload(ShuffleFileInfo file) {
     return downloads.containsKey(file.getStorageId())
-        || access.getFreeBytes() / MIN_FREE_FILE_COUNT
-            > file.getLength();
+        || access.getFreeBytes() / MIN_FREE_FILE_COUNT > file.getLength();
   }
 
   /** Reads the boundaries of the segments of {@code range} from storage, in the background. */

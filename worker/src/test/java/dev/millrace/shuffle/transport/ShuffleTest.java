@@ -208,7 +208,9 @@ final class ShuffleTest {
   @ParameterizedTest
   @ValueSource(strings = {"none", "flip", "truncate", "delete", "swap"})
   void hedgesASilentSourceAtStorageWhichOneWorkerReadsOnce(String damage) throws Exception {
-    assertThat(countStorageAccesses(damage, Long.MAX_VALUE)).as("one upload and one download").isEqualTo(2);
+    assertThat(countStorageAccesses(damage, Long.MAX_VALUE))
+        .as("one upload and one download")
+        .isEqualTo(2);
   }
 
   @ParameterizedTest

@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core.cluster;
 
-import java.util.stream.Stream;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.protocol.log.ClusterSize;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The connected workers and their hosts, indexed by health and free slots. */
@@ -123,7 +123,8 @@ public final class Cluster {
 
   /** Returns whether a worker that only the previous leader has seen may still register. */
   public boolean expectsUnknownWorker() {
-    return knownSize.getWorkerCount() < inheritedSize.getWorkerCount() || knownSize.getMaxTaskMemoryBytes() < inheritedSize.getMaxTaskMemoryBytes();
+    return knownSize.getWorkerCount() < inheritedSize.getWorkerCount()
+        || knownSize.getMaxTaskMemoryBytes() < inheritedSize.getMaxTaskMemoryBytes();
   }
 
   /** Like {@link #expectsUnknownWorker}, for a worker on a host without a known one. */
@@ -137,18 +138,27 @@ public final class Cluster {
         absentWorkers.keySet().stream().filter(worker -> !worker.isConnected()).toList();
     long leftHostCount =
         left.stream().map(Worker::getHost).filter(lostHosts::containsKey).distinct().count();
-    long maxMemoryBytes = Stream.concat(getWorkers().stream(), left.stream()).mapToLong(Worker::getTaskMemoryBytes).reduce(0, Math::max);
-    knownSize = buildSize(getWorkerCount() + left.size(), hostCount + (int) leftHostCount, maxMemoryBytes);
+    long maxMemoryBytes =
+        Stream.concat(getWorkers().stream(), left.stream())
+            .mapToLong(Worker::getTaskMemoryBytes)
+            .reduce(0, Math::max);
+    knownSize =
+        buildSize(getWorkerCount() + left.size(), hostCount + (int) leftHostCount, maxMemoryBytes);
     if (clock.getActiveMillis() >= RESTART_TIMEOUT_MILLIS) {
       inheritedSize = ClusterSize.getDefaultInstance();
     }
     return buildSize(
         Math.max(knownSize.getWorkerCount(), inheritedSize.getWorkerCount()),
-        Math.max(knownSize.getHostCount(), inheritedSize.getHostCount()), Math.max(maxMemoryBytes, inheritedSize.getMaxTaskMemoryBytes()));
+        Math.max(knownSize.getHostCount(), inheritedSize.getHostCount()),
+        Math.max(maxMemoryBytes, inheritedSize.getMaxTaskMemoryBytes()));
   }
 
   private static ClusterSize buildSize(int workerCount, int hostCount, long maxMemoryBytes) {
-    return ClusterSize.newBuilder().setWorkerCount(workerCount).setHostCount(hostCount).setMaxTaskMemoryBytes(maxMemoryBytes).build();
+    return ClusterSize.newBuilder()
+        .setWorkerCount(workerCount)
+        .setHostCount(hostCount)
+        .setMaxTaskMemoryBytes(maxMemoryBytes)
+        .build();
   }
 
   public Set<Worker> getSuspectWorkers() {

@@ -1,11 +1,11 @@
 package dev.millrace.coordinator.core.cluster;
 
-import dev.millrace.protocol.message.Decommission;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.TaskSlots;
 import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.Decommission;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.ShuffleSource;

@@ -221,7 +221,8 @@ public final class RequestHandler {
                       .setWorkerId(request.workerId())
                       .setDraining(request.draining())));
     }
-    scheduler.onDrainChanged(request.workerId(), state.isDraining(request.workerId()), request.withinMillis());
+    scheduler.onDrainChanged(
+        request.workerId(), state.isDraining(request.workerId()), request.withinMillis());
     return requireNonNull(scheduler.findWorker(request.workerId()));
   }
 

@@ -1,11 +1,11 @@
 package dev.millrace.coordinator.core.recovery;
 
-import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import java.util.HashSet;
 import java.util.Set;
@@ -32,7 +32,12 @@ public final class FailoverGrace {
   private long startMillis = Long.MAX_VALUE;
   private long lastRegistrationMillis = -1;
 
-  public FailoverGrace(CoreConfig config, DurableState state, LogicalClock clock, TaskGraph graph, ExtraWorkGate gate) {
+  public FailoverGrace(
+      CoreConfig config,
+      DurableState state,
+      LogicalClock clock,
+      TaskGraph graph,
+      ExtraWorkGate gate) {
     this.config = config;
     this.state = state;
     this.clock = clock;

@@ -364,7 +364,9 @@ public final class Scheduler {
     gate.reviewWork();
     backups.checkSilentWorkers();
     catalog.replicateFiles();
-    cluster.getWorkers().stream().filter(Worker::hasAnnouncedDeparture).forEach(membership::checkDeparture);
+    cluster.getWorkers().stream()
+        .filter(Worker::hasAnnouncedDeparture)
+        .forEach(membership::checkDeparture);
     slowSources.checkSources();
     diskSpace.checkJobs();
     queue.refreshTimedRanks();

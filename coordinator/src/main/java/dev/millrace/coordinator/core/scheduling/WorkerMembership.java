@@ -1,23 +1,23 @@
 package dev.millrace.coordinator.core.scheduling;
 
-import dev.millrace.protocol.message.Decommission;
-import dev.millrace.coordinator.core.graph.Attempt;
-import dev.millrace.coordinator.core.graph.Assignment;
-import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.LivenessMonitor;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.event.Command;
+import dev.millrace.coordinator.core.graph.Assignment;
+import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.JobWorker;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.state.DurableState;
+import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.log.ClusterSize;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.Decommission;
 import dev.millrace.protocol.message.Refused;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.Registered;
@@ -113,7 +113,9 @@ final class WorkerMembership {
     logDeparture(worker);
   }
 
-  /** Moves the attempts that {@code worker} cannot finish, and releases it once nothing needs it. */
+  /**
+   * Moves the attempts that {@code worker} cannot finish, and releases it once nothing needs it.
+   */
   void checkDeparture(Worker worker) {
     for (Assignment assignment : graph.listAssignments(worker)) {
       assignment.getJob().runIsolated(() -> cancelLateMembers(assignment, worker));
@@ -184,9 +186,12 @@ final class WorkerMembership {
     long nowMillis = clock.getActiveMillis();
     double endMillis = nowMillis;
     for (int index = 0; index < members.size(); index++) {
-      endMillis += members.get(index).estimateRemainingMillis(nowMillis, cluster.getHealthySlotCount());
+      endMillis +=
+          members.get(index).estimateRemainingMillis(nowMillis, cluster.getHealthySlotCount());
       if (assignment.isQueued() || endMillis > worker.getDepartureMillis()) {
-        graph.cancelAttempts(members.subList(index, members.size()).reversed(), "Its worker leaves before it can finish");
+        graph.cancelAttempts(
+            members.subList(index, members.size()).reversed(),
+            "Its worker leaves before it can finish");
         return;
       }
     }
@@ -194,7 +199,8 @@ final class WorkerMembership {
 
   private void logDeparture(Worker worker) {
     if (state.hasDeparted(worker.getId()) != worker.hasAnnouncedDeparture()) {
-      outbox.appendRecord(DurableState.buildDeparture(worker.getId(), worker.hasAnnouncedDeparture()));
+      outbox.appendRecord(
+          DurableState.buildDeparture(worker.getId(), worker.hasAnnouncedDeparture()));
     }
   }
 
