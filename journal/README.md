@@ -121,7 +121,8 @@
 | [Fencing the log](decisions/log-fencing.md) | Each generation's name has a nonce, and its last batch names the next. A standby probes the leader before it takes over |
 | [The log's latency](decisions/log-latency.md) | The leader opened spare files in advance. [The log under saturation](decisions/log-under-saturation.md) replaced them |
 | [The log under saturation](decisions/log-under-saturation.md) | On HDFS, batches and small artifacts are extended attributes, which wait for no DataNode |
-| [Whose fault a failure is](decisions/fault-attribution.md) | One avoidance record serves broken hosts, small heaps and partitions. Disk space is reserved |
+| [Whose fault a failure is](decisions/fault-attribution.md) | One avoidance record serves broken hosts, small heaps and partitions |
+| [Decommissioning and eviction](decisions/decommissioning.md) | SIGTERM is a notice, and full disks evict shuffle files to storage. This replaced reservations and suspension |
 | [Failover in a large job](decisions/failover-at-scale.md) | A standby takes over as soon as the leader's process has exited. On 250 machines, the reducers then set the time |
 | [Hung leaders and disks](decisions/hung-leaders-and-disks.md) | A watchdog detects a hung event loop and blames the job with the most CPU time. The kernel's counters tell a hung disk from a saturated one |
 | [Containing a job](decisions/job-containment.md) | A job that exhausts the coordinator's heap, throws in its state machine or fills storage fails alone |
