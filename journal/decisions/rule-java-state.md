@@ -67,3 +67,17 @@ The slow job without state had run on new executors. Discarded copies of Jackson
 pinned to eight cores, totals checked against Python), the job took 1.5 CPU s before any reloading job, 1.1 s after one that replaced no executor, and 3.9 and 5.0 s after two that did. Its next runs took 0.9, 1.3 and 1.9 s.
 
 Two blemishes remain. Each child repeats the note about reloading, and a restart after the sampling of `--total-order` leaves that sampling's copies of a native library in the temporary directory.
+
+## Test after tasks began to share a JVM
+
+Eleven jobs ran on one worker with six slots and under `--sequential`, with ten splits and `--verify off`.
+
+| Static field | Result |
+|---|---|
+| `SimpleDateFormat`, `Matcher`, `MessageDigest`; a `StringBuilder` in a record or an enum; an enum constant with a body; a `SimpleDateFormat` or a `HashMap` with `@SharedAcrossTasks` | Equal. The annotation permits reuse by later tasks, but never a shared JVM |
+| `Pattern`, `Map.of`, `DateTimeFormatter`, enums | Equal |
+| A `BigDecimal` that refers to a subclass with a mutable field | **Wrong:** the declared type passed as immutable, so all threads changed one object |
+| `Tier DEFAULT = Tier.FREE` in an interface with a default method, which the enum `Tier` implements | **Wrong** in both runs. Java gives null only if `Tier` is initialized first, and later tasks kept the first task's value |
+
+Both had one cause: the proof of a pure initializer ignored the supertypes of the classes that it uses. It now includes them. That also reloads a job whose interface
+has no default method and holds a constant of an implementing class, which is not a cycle in Java. Submission names the field.

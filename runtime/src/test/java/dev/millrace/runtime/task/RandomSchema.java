@@ -10,9 +10,13 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The record types of one random job, with values for them and their meaning in plain Java. */
 record RandomSchema(int seed, List<String> keyTypes, List<Column> valueColumns) {
@@ -35,6 +39,9 @@ record RandomSchema(int seed, List<String> keyTypes, List<Column> valueColumns) 
   private static final List<String> EXTREME_TYPES =
       List.of(
           "long", "int", "double", "boolean", "BigDecimal", "BigDecimal", "Instant", "LocalDate");
+
+  private static final String REDUCE_METHOD =
+      "public void reduce(Key k, Iterable<Value> values, Output o) { for (Value v : values) o.write(v); }";
 
   /** Bytes with escapes, Latin-1, and UTF-16 whose bytes look like ASCII. */
   private static final List<String> RARE_CHARACTERS =
@@ -64,47 +71,123 @@ record RandomSchema(int seed, List<String> keyTypes, List<Column> valueColumns) 
 
   /** Returns the source of the class {@code Job<seed>}. */
   String generateSource() {
-    var key = new StringJoiner(", ");
-    for (int index = 0; index < keyTypes.size(); index++) {
-      key.add(keyTypes.get(index) + " k" + index);
-    }
-    var value = new StringJoiner(", ");
-    for (int index = 0; index < valueColumns.size(); index++) {
-      Column column = valueColumns.get(index);
-      value.add(column.annotation() + " " + column.type() + " v" + index);
-    }
     return """
         import dev.millrace.api.*;
         import java.math.*;
         import java.time.*;
         import java.util.*;
         public class Job%1$d extends %2$s<Job%1$d.Key, Job%1$d.Value> %3$s {
-          public record Key(%4$s) {}
-          public record Value(%5$s) {}
+          %4$s
           public Job%1$d() { super(%1$d, Key.class, Value.class); }
-          %6$s
+          %5$s
         }
         """
         .formatted(
             seed,
             RandomSchemaTest.RandomMapper.class.getCanonicalName(),
             hasAggregates() ? "" : "implements Reducer<Job%1$d.Key, Job%1$d.Value>".formatted(seed),
-            key,
-            value,
-            hasAggregates()
-                ? ""
-                : "public void reduce(Key k, Iterable<Value> values, Output o) { values.forEach(o::write); }");
+            declareRecords(),
+            hasAggregates() ? "" : REDUCE_METHOD);
+  }
+
+  /** Returns the source of {@code Pipeline<seed>}, whose second stage repeats the first's rows. */
+  String generatePipelineSource() {
+    List<String> types = listColumnTypes();
+    return """
+        import dev.millrace.api.*;
+        import java.math.*;
+        import java.time.*;
+        import java.util.*;
+        public class Pipeline%1$d implements Pipeline {
+          %2$s
+          public record Row(%3$s) {}
+          public static class First implements Mapper<Row, Key, Value> %4$s {
+            public void map(Row row, Emitter<Key, Value> o) { o.emit(new Key(%5$s), new Value(%6$s)); }
+            %7$s
+          }
+          public static class Second implements Mapper<KeyValue<Key, Value>, Key, Value> %4$s {
+            public void map(KeyValue<Key, Value> row, Emitter<Key, Value> o) { o.emit(row.key(), row.value()); }
+            %7$s
+          }
+          public void define(Graph graph) {
+            Stage first = graph.addStage("first", First.class, graph.getInput()).setReducerCount(3);
+            graph.addStage("second", Second.class, first).setReducerCount(1).publish();
+          }
+        }
+        """
+        .formatted(
+            seed,
+            declareRecords(),
+            joinColumns(0, types.size(), index -> types.get(index) + " c" + index),
+            hasAggregates() ? "" : ", Reducer<Key, Value>",
+            joinColumns(0, keyTypes.size(), index -> "row.c" + index + "()"),
+            joinColumns(keyTypes.size(), types.size(), index -> "row.c" + index + "()"),
+            hasAggregates() ? "" : REDUCE_METHOD);
+  }
+
+  /** Lists the types of the key's components, and then those of the value's. */
+  List<String> listColumnTypes() {
+    return Stream.concat(keyTypes.stream(), valueColumns.stream().map(Column::type)).toList();
+  }
+
+  /** Returns the components of a key and a value. Only maps 0 and 1 together have sums that fit. */
+  List<Object> generateRow(int mapIndex, int row) {
+    var sharedRandom = new Random((row + 1_000_000L * seed) * 0x9E3779B97F4A7C15L);
+    var random = new Random(sharedRandom.nextLong() + mapIndex * 0xC2B2AE3D27D4EB4FL);
+    List<Object> components = new ArrayList<>(generateKey(sharedRandom, row));
+    components.addAll(generateValue(random, sharedRandom, 2 * mapIndex - 1));
+    return components;
+  }
+
+  /** Returns the output for {@code inputRows}, by a plain loop around a {@link TreeMap}. */
+  List<String> computeExpectedRows(List<List<Object>> inputRows) {
+    Map<List<Object>, List<List<Object>>> groups = new TreeMap<>(RandomSchema::compareKeys);
+    for (List<Object> row : inputRows) {
+      groups
+          .computeIfAbsent(row.subList(0, keyTypes.size()), _ -> new ArrayList<>())
+          .add(row.subList(keyTypes.size(), row.size()));
+    }
+    List<String> rows = new ArrayList<>();
+    groups.forEach(
+        (key, values) -> {
+          for (List<Object> value :
+              hasAggregates()
+                  ? List.of(values.stream().reduce(this::foldValues).orElseThrow())
+                  : values) {
+            rows.add(formatObject(List.of(key, value)));
+          }
+        });
+    return rows;
+  }
+
+  private String declareRecords() {
+    return "public record Key(%s) {} public record Value(%s) {}"
+        .formatted(
+            joinColumns(0, keyTypes.size(), index -> keyTypes.get(index) + " k" + index),
+            joinColumns(
+                0,
+                valueColumns.size(),
+                index ->
+                    "%s %s v%d"
+                        .formatted(
+                            valueColumns.get(index).annotation(),
+                            valueColumns.get(index).type(),
+                            index)));
+  }
+
+  private static String joinColumns(int start, int end, IntFunction<String> formatter) {
+    return String.join(", ", IntStream.range(start, end).mapToObj(formatter).toList());
   }
 
   /** Returns one of few or of many keys. Those of later rows are longer. */
-  List<Object> generateKey(Random rowRandom, int row) {
+  private List<Object> generateKey(Random rowRandom, int row) {
     int keyNumber = rowRandom.nextInt(seed % 4 == 0 ? 8 : 1 + row);
     var random = new Random(keyNumber * 0x9E3779B97F4A7C15L);
     return keyTypes.stream().map(type -> generateObject(random, type, keyNumber / 40)).toList();
   }
 
   /** Returns a value. With opposite {@code sign}s, sums of integers overflow and then cancel. */
-  List<Object> generateValue(Random random, Random sharedRandom, int sign) {
+  private List<Object> generateValue(Random random, Random sharedRandom, int sign) {
     List<Object> value = new ArrayList<>();
     for (Column column : valueColumns) {
       value.add(
@@ -117,7 +200,7 @@ record RandomSchema(int seed, List<String> keyTypes, List<Column> valueColumns) 
     return value;
   }
 
-  List<Object> foldValues(List<Object> left, List<Object> right) {
+  private List<Object> foldValues(List<Object> left, List<Object> right) {
     List<Object> result = new ArrayList<>();
     for (int index = 0; index < left.size(); index++) {
       result.add(foldColumn(valueColumns.get(index), left.get(index), right.get(index)));
@@ -125,7 +208,7 @@ record RandomSchema(int seed, List<String> keyTypes, List<Column> valueColumns) 
     return result;
   }
 
-  static int compareKeys(List<Object> left, List<Object> right) {
+  private static int compareKeys(List<Object> left, List<Object> right) {
     int order = 0;
     for (int index = 0; order == 0 && index < left.size(); index++) {
       order = compareObjects(left.get(index), right.get(index));

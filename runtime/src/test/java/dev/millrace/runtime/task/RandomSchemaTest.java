@@ -20,10 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Random;
-import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
@@ -32,8 +28,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Compares jobs of random record types with a plain loop around a {@link TreeMap}. The system
- * property {@code millrace.schemaCount} runs more of them.
+ * Compares jobs of random record types with plain Java. The system property {@code
+ * millrace.schemaCount} runs more of them.
  */
 public class RandomSchemaTest {
   private static final int SCHEMA_COUNT = Integer.getInteger("millrace.schemaCount", 28);
@@ -63,12 +59,11 @@ public class RandomSchemaTest {
 
     @Override
     public void map(Line line, Emitter<K, V> output) {
-      generateRow(
-          schema,
-          mapIndex,
-          line.getField(0).parseInt(),
-          (key, value) ->
-              output.emit(createRecord(keyClass, key), createRecord(valueClass, value)));
+      List<Object> row = schema.generateRow(mapIndex, line.getField(0).parseInt());
+      int keyCount = schema.keyTypes().size();
+      output.emit(
+          createRecord(keyClass, row.subList(0, keyCount)),
+          createRecord(valueClass, row.subList(keyCount, row.size())));
       line.getField(1).parseInt();
     }
 
@@ -138,41 +133,18 @@ public class RandomSchemaTest {
   }
 
   private static List<String> computeExpectedRows(RandomSchema schema) {
-    Map<List<Object>, List<List<Object>>> groups = new TreeMap<>(RandomSchema::compareKeys);
+    List<List<Object>> rows = new ArrayList<>();
     for (int mapIndex = 0; mapIndex < MAP_COUNT; mapIndex++) {
       for (int row = 0; row < ROW_COUNT; row++) {
         if (!isBad(row)) {
-          generateRow(
-              schema,
-              mapIndex,
-              row,
-              (key, value) -> groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(value));
+          rows.add(schema.generateRow(mapIndex, row));
         }
       }
     }
-    List<String> rows = new ArrayList<>();
-    groups.forEach(
-        (key, values) -> {
-          for (List<Object> value :
-              schema.hasAggregates()
-                  ? List.of(values.stream().reduce(schema::foldValues).orElseThrow())
-                  : values) {
-            rows.add(RandomSchema.formatObject(List.of(key, value)));
-          }
-        });
-    return rows;
+    return schema.computeExpectedRows(rows);
   }
 
   private static boolean isBad(int row) {
     return row % BAD_ROW_INTERVAL == BAD_ROW_INTERVAL - 1;
-  }
-
-  private static void generateRow(
-      RandomSchema schema, int mapIndex, int row, BiConsumer<List<Object>, List<Object>> output) {
-    var sharedRandom = new Random((row + 1_000_000L * schema.seed()) * 0x9E3779B97F4A7C15L);
-    var random = new Random(sharedRandom.nextLong() + mapIndex * 0xC2B2AE3D27D4EB4FL);
-    output.accept(
-        schema.generateKey(sharedRandom, row),
-        schema.generateValue(random, sharedRandom, 2 * mapIndex - 1));
   }
 }
