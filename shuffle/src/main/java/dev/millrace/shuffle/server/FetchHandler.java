@@ -230,7 +230,7 @@ record FetchHandler(
       if (!file.getMembers()
           .getIdentity(0)
           .equals(SegmentIdentity.ofMaps(ShuffleFiles.listMaps(info), 0))) {
-        throw new CorruptSegmentException("The file holds the " + file.getMembers());
+        throw new CorruptSegmentException("The file holds other maps than were requested");
       }
       file.verifySegments(range, keys.getEncoding(), MapFingerprint::computeTerm);
     }
