@@ -2,6 +2,10 @@ package dev.millrace.cli.run;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.millrace.format.parquet.writer.TableBinding;
+import dev.millrace.table.catalog.TableUri;
+import dev.millrace.table.catalog.TableTarget;
+import dev.millrace.storage.TableField;
 import dev.millrace.cli.submit.JobDefinition;
 import dev.millrace.cli.submit.LocalArtifact;
 import dev.millrace.cli.support.CommandException;
@@ -55,6 +59,9 @@ final class OutputLayout {
   /** The names that the published rows may have, once checkRows has run; empty if unknown. */
   private final Set<String> columnNames = new HashSet<>();
 
+  /** The published rows' columns, once checkRows has run; empty if unknown. */
+  private List<TableField> tableColumns = List.of();
+
   private OutputLayout(JobDefinition job) {
     this.job = job;
     settings = new JobSettings(job.program().settings());
@@ -86,10 +93,16 @@ final class OutputLayout {
               || StoragePath.parse(requireNonNullElse(job.outputUri(), "/")).isLocal())) {
         layout.checkTableFormat();
       }
-      return prepared;
+      return layout.writesTable()
+          ? prepared.withSettings(new JobSettings(prepared.program().settings()).withValue(TableTarget.COLUMNS_SETTING, TableTarget.formatColumns(layout.tableColumns)).values())
+          : prepared;
     } catch (IllegalArgumentException e) {
       throw new CommandException(ExitCode.USAGE, e.getMessage(), e);
     }
+  }
+
+  private boolean writesTable() {
+    return TableUri.isTable(requireNonNullElse(job.outputUri(), "/"));
   }
 
   private JobDefinition addBackfill() {
@@ -149,7 +162,7 @@ final class OutputLayout {
   }
 
   private void checkRows(Optional<PipelineGraph> graph) throws IOException {
-    if (graph.isEmpty() && partitionColumns.isEmpty() && pathPartitions.isEmpty()) {
+    if (graph.isEmpty() && partitionColumns.isEmpty() && pathPartitions.isEmpty() && !writesTable()) {
       return;
     }
     if (graph.isPresent() || settings.getJobClassName().isPresent()) {
@@ -163,16 +176,17 @@ final class OutputLayout {
                               "", List.of(), List.of(), null, true, settings.values()))));
       return;
     }
-    List<String> names =
-        findDeclaredNames(settings).orElse(PythonProgram.listOutputColumnNames(settings));
+    Optional<TableSchema> declared = OutputOptions.fromSettings(settings).findDeclaredSchema();
+    List<String> names = declared.map(TableSchema::names).orElse(PythonProgram.listOutputColumnNames(settings));
+    tableColumns = declared.map(TableBinding::deriveFields).orElse(listUntypedFields(names));
     if (!names.isEmpty()) {
       checkPartitionColumns(List.of(names));
       checkNoPathColumn(names);
     }
   }
 
-  private static Optional<List<String>> findDeclaredNames(JobSettings settings) {
-    return OutputOptions.fromSettings(settings).findDeclaredSchema().map(TableSchema::names);
+  private static List<TableField> listUntypedFields(List<String> names) {
+    return names.stream().map(name -> new TableField(0, name, "", null, List.of(), List.of())).toList();
   }
 
   /** A single job is one stage without a name. */
@@ -210,12 +224,13 @@ final class OutputLayout {
         rows.checkResultType(stageSettings);
       }
       if (stage.isPublished()) {
-        List<List<String>> possibleColumns =
-            findDeclaredNames(
-                    new JobSettings(
-                        PipelineGraph.mergeSettings(settings.values(), stage.settings())))
-                .map(List::of)
-                .orElseGet(() -> rows.listPossibleColumns(hasReducers));
+        var merged = new JobSettings(PipelineGraph.mergeSettings(settings.values(), stage.settings()));
+        Optional<TableSchema> declared = OutputOptions.fromSettings(merged).findDeclaredSchema();
+        List<TableSchema> schemas = declared.map(List::of).orElseGet(() -> rows.listPossibleSchemas(hasReducers));
+        List<List<String>> possibleColumns = schemas.stream().map(TableSchema::names).toList();
+        if (writesTable() && schemas.stream().map(TableBinding::deriveFields).distinct().count() == 1) {
+          tableColumns = declared.isPresent() || rows.hasExactTypes() ? TableBinding.deriveFields(schemas.getFirst()) : listUntypedFields(possibleColumns.getFirst());
+        }
         checkPartitionColumns(possibleColumns);
         if (stage.name().isEmpty() || stage.name().equals(tableName)) {
           checkNoPathColumn(

@@ -41,7 +41,7 @@ record InputPreflight(JobDefinition job, Predicate<StoragePath> pathFilter) {
             () -> {
               try (FileSystem storage = new RoutingStorage()) {
                 TableScan scan = TableScans.createScan(storage);
-                new ColumnCheck(storage, name -> listFiles(scan, name))
+                new ColumnCheck(storage, name -> listFiles(scan, name), name -> listUris(name).stream().allMatch(this::isChecked))
                     .checkJob(new JobSettings(job.program().settings()));
               }
               return null;
@@ -63,28 +63,24 @@ record InputPreflight(JobDefinition job, Predicate<StoragePath> pathFilter) {
   }
 
   private List<InputFile> listFiles(TableScan scan, String inputName) {
-    List<String> uris =
-        PipelineGraph.fromSettings(job.program().settings()).isPresent()
-            ? PipelineGraph.selectInputUris(job.program().settings(), inputName, job.inputUris())
-            : job.inputUris();
-    List<String> selectedUris =
-        uris.stream()
-            .filter(uri -> !TableUri.isTable(uri) && pathFilter.test(StoragePath.parse(uri)))
-            .toList();
-
+    List<String> uris = listUris(inputName).stream().filter(this::isChecked).toList();
     try {
-      if (selectedUris.isEmpty()) {
-        return List.of();
-      }
       RowPredicate predicate = InputPredicates.getPredicate(job.program().settings(), inputName);
-      InputManifest manifest =
-          scan.pinInputs(selectedUris, /* allowEmpty= */ true, predicate, new ListingScope());
-      // If no task reads a file, only this check can find a misspelled column.
-      return manifest.files().isEmpty() && manifest.prunedFileCount() > 0
-          ? List.of(scan.pinInputs(selectedUris, true, new ListingScope()).files().getLast())
-          : manifest.files();
+      return uris.isEmpty()
+          ? List.of()
+          : scan.pinInputs(uris, /* allowEmpty= */ true, predicate, new ListingScope()).files();
     } catch (StorageException | IllegalArgumentException _) {
       return List.of(); // Planning lists them again, perhaps on a machine that sees them.
     }
+  }
+
+  private List<String> listUris(String inputName) {
+    return PipelineGraph.fromSettings(job.program().settings()).isPresent()
+        ? PipelineGraph.selectInputUris(job.program().settings(), inputName, job.inputUris())
+        : job.inputUris();
+  }
+
+  private boolean isChecked(String uri) {
+    return !TableUri.isTable(uri) && pathFilter.test(StoragePath.parse(uri));
   }
 }

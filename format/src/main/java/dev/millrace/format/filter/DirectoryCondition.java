@@ -1,38 +1,50 @@
 package dev.millrace.format.filter;
 
+import dev.millrace.format.record.TaskFailure;
 import dev.millrace.format.vector.BatchColumn;
+import dev.millrace.storage.StoragePath;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
- * A condition on a column that both a file and a directory above it supply. Planning has pruned
- * other files by their directories, so a row with another result shows that rows may be missing.
+ * A predicate on a column that a file stores, a directory above it names, and the job reads. The
+ * directory selects the rows, but the job gets the stored values, which must not be excluded ones.
  */
 final class DirectoryCondition extends Condition {
-  private final Condition stored;
-  private final boolean directoryResult;
-  private final Supplier<RuntimeException> failureFactory;
+  private final Condition byDirectories;
+  private final Condition byStoredValues;
+  private final StoragePath file;
 
-  DirectoryCondition(
-      Condition stored, boolean directoryResult, Supplier<RuntimeException> failureFactory) {
-    this.stored = stored;
-    this.directoryResult = directoryResult;
-    this.failureFactory = failureFactory;
+  DirectoryCondition(Condition byDirectories, Condition byStoredValues, StoragePath file) {
+    this.byDirectories = byDirectories;
+    this.byStoredValues = byStoredValues;
+    this.file = file;
   }
 
   @Override
   boolean test(int row) {
-    if (stored.test(row) != directoryResult) {
-      throw failureFactory.get();
+    boolean isSelected = byDirectories.test(row);
+    if (isSelected && !byStoredValues.test(row)) {
+      throw new TaskFailure(
+          TaskFailure.Kind.INVALID_JOB,
+          "Cannot read %s: --where selects a row by its directory, but excludes the stored value that the job reads; rename the directories, or filter in map"
+              .formatted(file));
     }
-    return directoryResult;
+    return isSelected;
   }
 
   @Override
   public Coverage findCoverage(Function<BatchColumn, ColumnBounds> statistics) {
-    if (!directoryResult) {
-      return Coverage.NONE;
-    }
-    return stored.findCoverage(statistics) == Coverage.ALL ? Coverage.ALL : Coverage.UNKNOWN;
+    Coverage coverage = byDirectories.findCoverage(statistics);
+    return coverage == Coverage.ALL && byStoredValues.findCoverage(statistics) != Coverage.ALL
+        ? Coverage.UNKNOWN
+        : coverage;
+  }
+
+  @Override
+  long retainRows(int firstRow, long rows) {
+    long selected = byDirectories.retainRows(firstRow, rows);
+    return byStoredValues.retainRows(firstRow, selected) == selected
+        ? selected
+        : super.retainRows(firstRow, rows);
   }
 }

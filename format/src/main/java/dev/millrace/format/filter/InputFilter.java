@@ -1,5 +1,7 @@
 package dev.millrace.format.filter;
 
+import java.util.Objects;
+import java.util.HashMap;
 import dev.millrace.format.filter.ColumnType.Kind;
 import dev.millrace.format.record.FilterCount;
 import dev.millrace.format.record.InputTally;
@@ -92,7 +94,25 @@ public final class InputFilter {
     }
     tallyColumns();
     try {
-      return bindPredicate(predicate, file, types, nullDirectory);
+      Map<Leaf, Condition> selecting = new HashMap<>();
+      Map<Leaf, Condition> delivered = new HashMap<>();
+      for (Leaf leaf : predicate.streamLeaves().toList()) {
+        Condition stored = bindLeaf(leaf, types);
+        Optional<Boolean> result = evaluateDirectory(leaf, file, nullDirectory);
+        selecting.put(leaf, result.map(Condition::createConstant).orElse(stored));
+        if (result.isPresent() && findDeclaredKind(leaf.column()) != null) {
+          // A JSON object without the member gets the directory's value.
+          Condition isNull = LeafCondition.createNullTest(getColumn(leaf), false);
+          delivered.put(
+              leaf, result.get() ? new Condition.Junction(false, List.of(stored, isNull)) : stored);
+        }
+      }
+      Condition condition = joinLeaves(predicate, selecting);
+      if (delivered.isEmpty()) {
+        return condition;
+      }
+      selecting.putAll(delivered);
+      return new DirectoryCondition(condition, joinLeaves(predicate, selecting), file.path());
     } catch (IllegalArgumentException e) {
       throw new SchemaException(file.path().toString(), String.valueOf(e.getMessage()));
     }
@@ -114,66 +134,42 @@ public final class InputFilter {
     return probedErrors.values().stream().flatMap(Optional::stream).findFirst();
   }
 
-  private Condition bindPredicate(
-      RowPredicate node,
-      InputFile file,
-      Function<BatchColumn, ColumnType> types,
-      NullDirectory nullDirectory)
-      throws SchemaException {
-    if (node instanceof Leaf leaf) {
-      return bindLeaf(leaf, file, types, nullDirectory);
-    }
-    List<Condition> conditions = new ArrayList<>();
-    for (RowPredicate operand :
-        node instanceof RowPredicate.And and
-            ? and.operands()
-            : ((RowPredicate.Or) node).operands()) {
-      conditions.add(bindPredicate(operand, file, types, nullDirectory));
-    }
-    return new Condition.Junction(node instanceof RowPredicate.And, conditions);
+  private static Condition joinLeaves(RowPredicate node, Map<Leaf, Condition> leaves) {
+    Function<List<RowPredicate>, List<Condition>> joinEach =
+        nodes -> nodes.stream().map(operand -> joinLeaves(operand, leaves)).toList();
+    return switch (node) {
+      case Leaf leaf -> Objects.requireNonNull(leaves.get(leaf));
+      case RowPredicate.And and -> new Condition.Junction(true, joinEach.apply(and.operands()));
+      case RowPredicate.Or or -> new Condition.Junction(false, joinEach.apply(or.operands()));
+    };
   }
 
-  private Condition bindLeaf(
-      Leaf leaf, InputFile file, Function<BatchColumn, ColumnType> types, NullDirectory nulls)
-      throws SchemaException {
-    Operand operand = createOperand(leaf);
-    int index = operands.indexOf(operand);
-    NestedColumn column = columns.get(index);
+  private NestedColumn getColumn(Leaf leaf) {
+    return columns.get(operands.indexOf(createOperand(leaf)));
+  }
+
+  private Condition bindLeaf(Leaf leaf, Function<BatchColumn, ColumnType> types) {
+    NestedColumn column = getColumn(leaf);
     if (column.getLeaf() instanceof ConstantColumn constant && constant.isNull(0)) {
       return Condition.createConstant(leaf instanceof IsNull test && !test.isNegated());
     }
-    Condition condition = bindColumn(leaf, operand, column, types.apply(column.getLeaf()));
-    if (!column.isTopLevel()) {
-      return condition;
+    Condition condition = bindColumn(leaf, createOperand(leaf), column, types.apply(column.getLeaf()));
+    return column.isTopLevel() && column.getLeaf() instanceof ConstantColumn
+        ? evaluateConstant(condition).map(Condition::createConstant).orElse(condition)
+        : condition;
+  }
+
+  /** Returns the result of {@code leaf} for a directory that names a column of {@code file}. */
+  private Optional<Boolean> evaluateDirectory(Leaf leaf, InputFile file, NullDirectory nulls)
+      throws SchemaException {
+    if (file.tableFile() != null || getColumn(leaf).getLeaf() instanceof ConstantColumn || !getColumn(leaf).isTopLevel()) {
+      return Optional.empty();
     }
-    if (column.getLeaf() instanceof ConstantColumn) {
-      return evaluateConstant(condition).map(Condition::createConstant).orElse(condition);
-    }
-    BatchColumn directory =
-        file.tableFile() == null
-            ? ColumnNames.findDirectoryColumn(file.path(), fields.get(index), nulls).orElse(null)
-            : null;
-    Optional<Boolean> directoryResult =
-        directory == null
-            ? Optional.empty()
-            : evaluateConstant(
-                new LeafBinder(
-                        leaf,
-                        new NestedColumn(directory, 1),
-                        ColumnType.of(Kind.UNTYPED),
-                        operand.untypedKind())
-                    .bindLeaf());
-    return directoryResult.isEmpty()
-        ? condition
-        : new DirectoryCondition(
-            condition,
-            directoryResult.get(),
-            () ->
-                new TaskFailure(
-                    TaskFailure.Kind.INVALID_JOB,
-                    ("Cannot read %s: a row has another %s than the directory above it, by which --where"
-                            + " prunes files; rename the directories, or filter in map")
-                        .formatted(file.path(), leaf.column())));
+    Operand operand = createOperand(leaf);
+    return ColumnNames.findDirectoryColumn(file.path(), createField(operand), nulls)
+        .map(column -> new NestedColumn(column, 1))
+        .map(column -> new LeafBinder(leaf, column, ColumnType.of(Kind.UNTYPED), operand.untypedKind()))
+        .flatMap(binder -> evaluateConstant(binder.bindLeaf()));
   }
 
   private Condition bindColumn(Leaf leaf, Operand operand, NestedColumn column, ColumnType type) {

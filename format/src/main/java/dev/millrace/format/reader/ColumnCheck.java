@@ -1,5 +1,6 @@
 package dev.millrace.format.reader;
 
+import java.util.function.Predicate;
 import dev.millrace.format.filter.InputFilter;
 import dev.millrace.format.range.RangeSource;
 import dev.millrace.format.range.StorageFailures;
@@ -35,13 +36,13 @@ public final class ColumnCheck {
 
   private final ObjectStore storage;
   private final IOFunction<String, List<InputFile>> inputLister;
+  private final Predicate<String> listsAllFiles;
 
-  /**
-   * @param inputLister returns the files of the input with a given name
-   */
-  public ColumnCheck(ObjectStore storage, IOFunction<String, List<InputFile>> inputLister) {
+  /** Both functions take the name of an input. */
+  public ColumnCheck(ObjectStore storage, IOFunction<String, List<InputFile>> inputLister, Predicate<String> listsAllFiles) {
     this.storage = storage;
     this.inputLister = inputLister;
+    this.listsAllFiles = listsAllFiles;
   }
 
   /**
@@ -96,7 +97,7 @@ public final class ColumnCheck {
       throw StorageFailures.toTaskFailure(mismatch.get());
     }
     if (InputOption.WHERE.findValue(settings).isPresent()) {
-      checkPredicate(files, settings, projection);
+      checkPredicate(files, settings, projection, listsAllFiles.test(inputName));
     }
   }
 
@@ -104,11 +105,10 @@ public final class ColumnCheck {
    * Evaluates the predicate on the start of the first files, and on further headers and footers
    * until each of its columns has been found. What this leaves open, the tasks decide.
    */
-  private void checkPredicate(List<InputFile> files, JobSettings settings, Projection projection) {
+  private void checkPredicate(List<InputFile> files, JobSettings settings, Projection projection, boolean isConclusive) {
     var tally = new InputTally();
     var filter =
         new InputFilter(SplitInput.parsePredicate(settings), projection.fields(), settings, tally);
-    boolean isConclusive = true;
     for (int index = 0; index < files.size() && !Thread.currentThread().isInterrupted(); index++) {
       boolean lacksColumn = tally.getColumnPresence().containsValue(false);
       boolean isProbed = index < MAX_PROBED_FILE_COUNT;

@@ -1,5 +1,9 @@
 package dev.millrace.format.reader;
 
+import dev.millrace.table.predicate.PathPruner;
+import dev.millrace.format.vector.SchemaException;
+import dev.millrace.storage.StorageUnavailableException;
+import dev.millrace.storage.StorageException;
 import dev.millrace.format.filter.InputFilter;
 import dev.millrace.format.parquet.ParquetReader;
 import dev.millrace.format.range.RangeSequence;
@@ -105,7 +109,7 @@ public final class SplitInput implements InputSource, AutoCloseable {
               storage,
               split,
               lastCheckExecutor,
-              range -> openRange(range, projection, filter),
+              range -> openUnlessIncomplete(range, projection, filter),
               range ->
                   InputFormat.findNamedFormat(range.file(), settings).orElse(null)
                       == InputFormat.PARQUET);
@@ -172,6 +176,29 @@ public final class SplitInput implements InputSource, AutoCloseable {
     boolean isVerbatim = hasLines || settings.isStreamingJob();
     var options = new TextOptions(syntax, List.of(), isVerbatim, settings);
     return new RangeReader(storage, range, options, tally);
+  }
+
+  /** A file that its directories exclude may be incomplete, whether or not planning pruned it. */
+  private RangeSource<RowBatch> openUnlessIncomplete(InputSplit.Range range, Projection projection, InputFilter filter) throws IOException {
+    try {
+      return openRange(range, projection, filter);
+    } catch (StorageException e) {
+      if (e instanceof SchemaException || e instanceof StorageUnavailableException || range.file().tableFile() != null
+          || new PathPruner(parsePredicate(settings)).mayMatch(range.file().path())) {
+        throw e;
+      }
+      return new SkippedRange(range.length());
+    }
+  }
+
+  private record SkippedRange(long getProcessedBytes) implements RangeSource<RowBatch> {
+    @Override
+    public @Nullable RowBatch readNext() {
+      return null;
+    }
+
+    @Override
+    public void close() {}
   }
 
   RangeSource<RowBatch> openRange(InputSplit.Range range, Projection projection, InputFilter filter)

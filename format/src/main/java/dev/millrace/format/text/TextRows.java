@@ -33,6 +33,7 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
   private final RangeReader reader;
   private final LineScanner scanner;
   private final InputFilter filter;
+  private final List<Field> jobFields;
   private final RecordColumn records;
   private final RecordColumn predicateRecords;
 
@@ -74,6 +75,7 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
           bound == null ? Coverage.ALL : bound.findCoverage(_ -> ColumnBounds.UNKNOWN);
       condition = coverage == Coverage.ALL ? null : bound;
       isExcluded = coverage == Coverage.NONE;
+      jobFields = projection.fields();
     } catch (SchemaException e) {
       reader.close();
       throw e;
@@ -82,7 +84,7 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
 
   @Override
   public @Nullable RowBatch readNext() throws IOException {
-    while (!isExcluded && (block = scanner.readBlock(reader::readNext, reader::recycle)) != null) {
+    while ((!isExcluded || (isJson() && lacksMember(filter.getFields(), predicateRecords))) && (block = scanner.readBlock(reader::readNext, reader::recycle)) != null) {
       block.file.requestedDialect = Dialect.ofLayout(reader.getLayout());
       selectedCount = block.getLineCount();
       if (condition != null) {
@@ -99,13 +101,47 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
   private void selectRows(Condition rowCondition, int rowCount) {
     var mask = new RowMask();
     mask.selectRecords(rowCondition, predicateRecords, rowCount);
+    if (isExcluded) {
+      mask = new RowMask(); // The rows were parsed only to find the predicate's members.
+    }
+    records.failures = mask.hasFailures() ? mask : null;
+    for (int row = mask.getRows().nextClearBit(0);
+        isJson() && row < rowCount && lacksMember(jobFields, records);
+        row = mask.getRows().nextClearBit(row + 1)) {
+      findMembers(jobFields, records, row);
+    }
     getBlock().throwIfFailed();
     if (selectedRows.length < rowCount) {
       selectedRows = new int[2 * rowCount];
     }
     selectedCount = mask.copyRows(0, rowCount, selectedRows);
-    records.failures = mask.hasFailures() ? mask : null;
     filter.addCount(FilterCount.FILTERED_ROWS, rowCount - selectedCount);
+  }
+
+  /** Returns whether no row so far had one of {@code fields}, although some row must. */
+  private static boolean lacksMember(List<Field> fields, BatchColumn parent) {
+    return IntStream.range(0, fields.size())
+        .anyMatch(
+            index ->
+                (fields.get(index).nullability() != Field.Nullability.MAY_BE_ABSENT
+                        && parent.getChild(index).getPresence() != BatchColumn.Presence.PRESENT)
+                    || (fields.get(index).kind() == Field.Kind.RECORD && parent.getChild(index).getPresence() == BatchColumn.Presence.PRESENT && lacksMember(fields.get(index).children(), parent.getChild(index))));
+  }
+
+  /** Lets an excluded row show that the names of {@code fields} are not misspelled. */
+  private static void findMembers(List<Field> fields, BatchColumn parent, int row) {
+    try {
+      parent.checkRecord(row);
+      for (int index = 0; index < fields.size(); index++) {
+        Field field = fields.get(index);
+        BatchColumn column = parent.getChild(index);
+        if (field.kind() == Field.Kind.RECORD && !column.isNull(row)) {
+          findMembers(field.children(), column, row);
+        }
+      }
+    } catch (IllegalArgumentException _) {
+      // An excluded row is never a bad record.
+    }
   }
 
   /** Makes a comma the decimal separator of the numbers that the predicate reads. */

@@ -203,7 +203,7 @@ public final class JobTester {
       runner.applySettings(settings, storage);
       List<InputFile> pinnedFiles = InputLister.pinInputs(storage, inputPaths).files();
       JobSettings jobSettings = JobClass.inspect(jobClass).addToSettings(settings);
-      new ColumnCheck(storage, _ -> pinnedFiles).checkJob(jobSettings);
+      new ColumnCheck(storage, _ -> pinnedFiles, _ -> true).checkJob(jobSettings);
       runner.applySettings(jobSettings, storage);
       int splitIndex = 0;
       for (InputFile file : pinnedFiles) {

@@ -50,7 +50,7 @@ final class PipelineTestRun implements SequentialPipeline.Environment {
     PipelineGraph graph =
         PipelineGraph.fromSettings(settings.values())
             .orElseThrow(() -> new IllegalStateException("runPipeline needs forPipeline"));
-    new ColumnCheck(storage, this::pinInput).checkJob(settings);
+    new ColumnCheck(storage, this::pinInput, _ -> true).checkJob(settings);
     Path output = directory.resolve("output");
     Path skipped = directory.resolve("bad-records");
     SequentialWriter.Outcome outcome =

@@ -78,8 +78,8 @@ public final class JobRows {
     return Optional.of(columns);
   }
 
-  /** Returns each list of column names that the rows can have, or no list if that is unknown. */
-  public List<List<String>> listPossibleColumns(boolean hasReducers) {
+  /** Returns each schema that the rows can have, or none if that is unknown. See {@link #hasExactTypes}. */
+  public List<TableSchema> listPossibleSchemas(boolean hasReducers) {
     List<DataType> keyColumns = job.keyType().getColumns();
     List<DataType> key = hasReducers ? keyColumns.subList(0, job.groupColumnCount()) : keyColumns;
     if (!hasReducers || !job.hasReduce()) {
@@ -103,9 +103,14 @@ public final class JobRows {
     }
   }
 
+  /** Returns whether those schemas have the rows' types. Java may widen a scalar argument. */
+  public boolean hasExactTypes() {
+    return writes.stream().flatMap(List::stream).allMatch(Class::isRecord);
+  }
+
   /** Returns the names of the key's columns that every row has, whatever reduce writes. */
   public List<String> listGroupColumns() {
-    return nameColumns(job.keyType().getColumns().subList(0, job.groupColumnCount()), Stream.of());
+    return nameColumns(job.keyType().getColumns().subList(0, job.groupColumnCount()), Stream.of()).names();
   }
 
   /**
@@ -147,11 +152,10 @@ public final class JobRows {
         || type == BigDecimal.class;
   }
 
-  private static List<String> nameColumns(List<DataType> key, Stream<DataType> values) {
+  private static TableSchema nameColumns(List<DataType> key, Stream<DataType> values) {
     return TableSchema.nameColumns(
             Stream.concat(key.stream(), values.flatMap(value -> value.getColumns().stream()))
                 .map(type -> new EncodedColumn(type, Encoding.VALUE, false))
-                .toList())
-        .names();
+                .toList());
   }
 }

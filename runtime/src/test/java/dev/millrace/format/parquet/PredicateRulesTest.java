@@ -3,6 +3,10 @@ package dev.millrace.format.parquet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.millrace.format.filter.NestedColumn;
+import dev.millrace.storage.InputFile;
 import dev.millrace.format.reader.ColumnCheck;
 import dev.millrace.format.vector.Field;
 import java.io.IOException;
@@ -66,13 +70,62 @@ class PredicateRulesTest {
     assertThat(readRows("", "dt = '2027-01-04'")).isEmpty();
   }
 
-  @Test
-  void failsIfARowContradictsItsDirectory() throws IOException {
-    writeFile("dt=2027-01-05/a.csv", "row_id,dt\n1,2027-01-05\n2,2027-01-04\n");
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "json", "parquet"})
+  void selectsByDirectoriesWithAndWithoutPruning(String format) throws Exception {
+    for (int day : List.of(4, 5)) {
+      Path partition = Files.createDirectory(directory.resolve("dt=2027-01-0" + day));
+      fixture.execute(
+          "COPY (FROM VALUES (%d4, '2027-01-04'), (%<d5, '2027-01-05') AS t(row_id, dt)) TO '%s/a.%s'"
+              .formatted(day, partition, format));
+    }
+    String predicate = "dt = '2027-01-05' OR row_id = 44";
+    List<Field> withDay = List.of(FIELDS.getFirst(), Field.of("dt", Field.Kind.TEXT));
 
-    assertThat(readRows("", "dt < '2027-01-06'")).containsExactly("1", "2");
-    assertThatThrownBy(() -> readRows("", "dt = '2027-01-05'"))
-        .hasMessageContaining("a row has another dt than the directory above it");
+    assertThat(readRows("", predicate)).containsExactly("44", "54", "55");
+    for (String pruning : List.of("TRUE", "dt = '2027-01-05'")) {
+      List<InputFile> files = FilterFixture.pinFiles(directory, pruning);
+      assertThat(fixture.readRows(files, "dt = '2027-01-05'", FIELDS)).containsExactly("54", "55");
+      assertThatThrownBy(() -> fixture.readRows(files, "dt = '2027-01-05'", withDay))
+          .hasMessageContaining("dt=2027-01-05/a.", "excludes the stored value that the job reads");
+    }
+    assertThat(fixture.readRows(FilterFixture.pinFiles(directory, "TRUE"), "dt < '2027-01-06'", withDay))
+        .contains("54 2027-01-04")
+        .hasSize(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "json", "parquet"})
+  void aTaskChecksThePredicateIfEveryFileIsPruned(String format) throws Exception {
+    Path partition = Files.createDirectory(directory.resolve("dt=2027-01-05"));
+    fixture.execute("COPY (SELECT 1 AS row_id, 'x' AS name) TO '%s/a.%s'".formatted(partition, format));
+
+    assertThat(readRows("", "dt = '2027-01-06' AND name = 'x'")).isEmpty();
+    fixture.tally.checkColumnsFound();
+    assertThat(readRows("", "dt = '2027-01-06' AND nmae = 'x'")).isEmpty();
+    assertThatThrownBy(fixture.tally::checkColumnsFound).hasMessageContaining("nmae of --where");
+    assertThatThrownBy(() -> readRows("", "dt = '2027-01-06' AND row_id = 'x'"))
+        .hasMessageContaining("compares the number column row_id with 'x'");
+  }
+
+  @Test
+  void findsAnOptionalColumnInExcludedJsonRows() throws IOException {
+    writeFile("a.json", "{\"row_id\": 1}\n{\"row_id\": 2, \"geo\": 5}\n{\"row_id\": 3, \"geo\": {\"zone\": 7}}\n");
+    List<InputFile> files = FilterFixture.pinFiles(directory, "TRUE");
+
+    for (String name : List.of("zone", "zon")) {
+      Field field = NestedColumn.createField(List.of("geo", name), Field.Kind.LONG);
+      assertThat(fixture.readRows(files, "row_id = 1", List.of(field))).containsExactly("null");
+    }
+    assertThat(fixture.tally.getColumnPresence()).containsEntry("geo", true).containsEntry("geo.zone", true).containsEntry("geo.zon", false);
+  }
+
+  @Test
+  void leavesAnUnknownColumnToTheTasksIfTheInputHasOtherFiles() throws IOException {
+    writeFile("a.csv", "row_id\n1\n");
+    var check = new ColumnCheck(ParquetFixture.STORAGE, _ -> FilterFixture.pinFiles(directory, "TRUE"), _ -> false);
+
+    assertThatCode(() -> check.checkJob(FilterFixture.createSettings("tier = 1", FIELDS))).doesNotThrowAnyException();
   }
 
   @Test
@@ -137,7 +190,7 @@ class PredicateRulesTest {
 
   @Test
   void refusesAJobThatReadsLines() {
-    var check = new ColumnCheck(ParquetFixture.STORAGE, _ -> List.of());
+    var check = new ColumnCheck(ParquetFixture.STORAGE, _ -> List.of(), _ -> true);
 
     assertThatThrownBy(() -> check.checkJob(FilterFixture.createSettings("a = 1", List.of())))
         .hasMessageContaining("--where needs a typed input");
@@ -150,8 +203,7 @@ class PredicateRulesTest {
 
   private void checkJob(String name, String predicate) throws IOException {
     new ColumnCheck(
-            ParquetFixture.STORAGE, _ -> FilterFixture.pinFiles(directory.resolve(name), predicate))
-        .checkJob(FilterFixture.createSettings(predicate, FIELDS));
+            ParquetFixture.STORAGE, _ -> FilterFixture.pinFiles(directory.resolve(name), predicate), _ -> true).checkJob(FilterFixture.createSettings(predicate, FIELDS));
   }
 
   private List<String> readRows(String name, String predicate) throws IOException {

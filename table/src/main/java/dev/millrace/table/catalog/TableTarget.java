@@ -1,5 +1,7 @@
 package dev.millrace.table.catalog;
 
+import dev.millrace.protocol.message.FieldDefinition;
+import dev.millrace.table.predicate.ColumnPath;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.message.TargetDefinition;
@@ -25,6 +27,9 @@ public record TableTarget(
   /** It is added only for the tasks. */
   private static final String SETTING = "output.table";
 
+  /** The job's columns, as far as its client knows them. An empty type is unknown. */
+  public static final String COLUMNS_SETTING = "output.table-columns";
+
   /** {@code transform} is spelled as in the specification, such as {@code bucket[16]}. */
   public record PartitionField(String name, int sourceId, String transform) {}
 
@@ -32,6 +37,54 @@ public record TableTarget(
     return Map.of(
         SETTING,
         Base64.getEncoder().encodeToString(plan.getTableOutput().getTarget().toByteArray()));
+  }
+
+  public static String formatColumns(List<TableField> columns) {
+    return Base64.getEncoder().encodeToString(TableMessages.toParent(columns).build().toByteArray());
+  }
+
+  /** Throws IllegalArgumentException if the job's known columns do not fit {@code fields}. */
+  public static void checkColumns(Map<String, String> settings, List<TableField> fields)
+      throws InvalidProtocolBufferException {
+    byte[] columns = Base64.getDecoder().decode(settings.getOrDefault(COLUMNS_SETTING, ""));
+    checkMembers(TableMessages.toFields(FieldDefinition.parseFrom(columns)), fields);
+  }
+
+  private static void checkMembers(List<TableField> columns, List<TableField> fields) {
+    if (!columns.isEmpty()) {
+      var matches = matchFields(columns.stream().map(TableField::name).toList(), fields).iterator();
+      for (TableField column : columns) {
+        TableField field = matches.next();
+        checkType(column.type(), field);
+        checkMembers(column.children(), field.children());
+      }
+    }
+  }
+
+  /** Returns the field of each name. Every field needs one. */
+  public static List<TableField> matchFields(List<String> names, List<TableField> fields) {
+    List<String> fieldNames = fields.stream().map(TableField::name).toList();
+    List<TableField> matches =
+        names.stream()
+            .flatMap(name -> ColumnPath.findMatch(name, fieldNames).stream())
+            .distinct()
+            .map(name -> fields.get(fieldNames.indexOf(name)))
+            .toList();
+    if (matches.size() != names.size() || matches.size() != fields.size()) {
+      throw new IllegalArgumentException(
+          "the job writes the columns %s, but the table has %s".formatted(names, fieldNames));
+    }
+    return matches;
+  }
+
+  /** Throws IllegalArgumentException unless values of {@code type} convert to {@code field}. */
+  public static void checkType(String type, TableField field) {
+    if (!type.equals(field.type())
+        && !(type + " to " + field.type())
+            .matches(" to .*|int to long|long to int|float to double|timestamptz to timestamp|decimal.* to decimal.*")) {
+      throw new IllegalArgumentException(
+          "the job writes %s as %s, but the table has the type %s".formatted(field.name(), type, field.type()));
+    }
   }
 
   /** Returns empty if the output is a directory. */

@@ -1,5 +1,6 @@
 package dev.millrace.table.iceberg;
 
+import dev.millrace.table.predicate.SchemaCheck;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.message.InputRange;
@@ -62,7 +63,8 @@ public record IcebergScan(
       return manifests.getFirst();
     }
 
-    for (String uri : uris.stream().filter(TableUri::isTable).distinct().toList()) {
+    List<String> tableUris = uris.stream().filter(TableUri::isTable).distinct().toList();
+ for (String uri : tableUris) {
       var access =
           new Catalogs(
               storage,
@@ -70,7 +72,7 @@ public record IcebergScan(
               request.getProgram().getSettingsMap(),
               request.getSealedCatalogOptions());
       SnapshotPlanner.Result table =
-          new SnapshotPlanner(access, TableUri.parse(uri), uris.size() == 1)
+          new SnapshotPlanner(access, TableUri.parse(uri))
               .planFiles(versionsByUri.get(uri), predicate);
       if (table.isEmpty() && !allowEmpty) {
         throw new StorageException(
@@ -78,6 +80,10 @@ public record IcebergScan(
       }
       versionsByUri.put(uri, table.version());
       manifests.add(table.manifest());
+      // Beside other files the tasks decide, because a column may be in only some of them.
+      if (uri.equals(tableUris.getLast()) && (uris.size() == 1 || (isOneInput(uris) && manifests.stream().allMatch(found -> found.files().isEmpty())))) {
+        SchemaCheck.checkPredicate(predicate, TableUri.parse(uri).toString(), table.fields());
+      }
     }
     return mergeManifests(manifests, isOneInput(uris));
   }

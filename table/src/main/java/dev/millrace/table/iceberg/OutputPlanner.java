@@ -1,5 +1,6 @@
 package dev.millrace.table.iceberg;
 
+import dev.millrace.table.catalog.TableTarget;
 import dev.millrace.protocol.message.TableOutput;
 import dev.millrace.protocol.message.TargetDefinition;
 import dev.millrace.storage.StorageException;
@@ -44,6 +45,7 @@ record OutputPlanner(Catalog catalog, TableUri uri, TableOutput request) {
       }
     }
 
+    TableTarget.checkColumns(request.getSettingsMap(), SnapshotPlanner.convertFields(table.schema().asStruct(), null));
     List<PartitionField> requested = RoundFiles.createSpec(table.schema(), request).fields();
     if (!requested.isEmpty()
         && !describeFields(requested).equals(describeFields(table.spec().fields()))) {

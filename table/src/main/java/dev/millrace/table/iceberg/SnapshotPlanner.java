@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 /** Lists the data files of one snapshot of a table, with the delete files of each. */
 final class SnapshotPlanner {
   /** {@code isEmpty} is about the whole table, before pruning. */
-  record Result(TableVersion version, InputManifest manifest, boolean isEmpty) {}
+  record Result(TableVersion version, List<TableField> fields, InputManifest manifest, boolean isEmpty) {}
 
   /** The plan lists a delete file once for each data file to which it applies. */
   private static final int MAX_DELETE_COUNT = 1_000_000;
@@ -58,11 +58,7 @@ final class SnapshotPlanner {
   private final Map<String, InputFile> filesByLocation = new ConcurrentHashMap<>();
   private final Map<StoragePath, List<LocatedStatus.Block>> blocks = new ConcurrentHashMap<>();
 
-  /** Whether the predicate may name only columns of this table. */
-  private final boolean isWholeInput;
-
-  SnapshotPlanner(Catalogs catalogs, TableUri uri, boolean isWholeInput) {
-    this.isWholeInput = isWholeInput;
+  SnapshotPlanner(Catalogs catalogs, TableUri uri) {
     this.catalogs = catalogs;
     this.uri = uri;
   }
@@ -114,7 +110,8 @@ final class SnapshotPlanner {
     try (var planned =
         table
             .newScan()
-            .filter(new RowFilters(schema, false).convertPredicate(predicate))
+.ignoreResiduals() // Otherwise the other columns of an equality delete prune it.
+.filter(new RowFilters(schema, false).convertPredicate(predicate))
             .planFiles()) {
       for (FileScanTask task : planned) {
         if (tasks.size() == InputManifest.MAX_FILE_COUNT) {
@@ -141,9 +138,6 @@ final class SnapshotPlanner {
     List<TableField> fields =
         convertFields(
             schema.asStruct(), mapping == null ? null : NameMappingParser.fromJson(mapping));
-    if (isWholeInput) {
-      SchemaCheck.checkPredicate(predicate, uri.toString(), fields);
-    }
     List<InputFile> files = tasks.stream().map(task -> convertTask(task, schema, fields)).toList();
     Map<String, String> summary =
         table.currentSnapshot() == null
@@ -157,8 +151,7 @@ final class SnapshotPlanner {
         Long.parseLong(summary.getOrDefault(SnapshotSummary.TOTAL_FILE_SIZE_PROP, "0"))
             - lengthsByLocation.values().stream().mapToLong(Long::longValue).sum();
     return new Result(
-        Catalogs.getVersion(table.operations().current()),
-        new InputManifest(
+        Catalogs.getVersion(table.operations().current()), fields, new InputManifest(
             files,
             List.of(),
             blocks,

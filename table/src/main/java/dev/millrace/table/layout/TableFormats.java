@@ -71,6 +71,10 @@ public final class TableFormats {
   private record Candidate(StoragePath root, Marker marker) {}
 
   private final Set<Candidate> candidates = new LinkedHashSet<>();
+  
+  /** The directories below which a file lies as in a table: in partitions, or in {@code data}. */
+  private final Set<StoragePath> likelyRoots = new HashSet<>();
+
   private final Map<StoragePath, String> transactionsByDirectory = new HashMap<>();
   private final Map<StoragePath, String> unpaddedBasesByParent = new HashMap<>();
   private final Set<StoragePath> databricksDirectories = new TreeSet<>();
@@ -163,6 +167,7 @@ public final class TableFormats {
     String name = file.getName();
     StoragePath directory = file.getParent();
     StoragePath root = directory.getTableRoot();
+    likelyRoots.add(root);
     checkNoDuckLakeFile(file);
     Optional<String> transaction = DatabricksTransactions.findTransaction(name);
     if (transaction.isPresent()) {
@@ -188,6 +193,9 @@ public final class TableFormats {
       if (!isText && candidates.add(new Candidate(ancestor, DELTA))) {
         candidates.add(new Candidate(ancestor, HUDI));
         candidates.add(new Candidate(ancestor, ICEBERG));
+      }
+      if (!isText && ancestor.getName().equals("data")) {
+        likelyRoots.add(ancestor.getParent());
       }
       // A table's log and a job's staging directory hold none of its rows, but _change_data does.
       String ancestorName = ancestor.getName();
@@ -256,9 +264,14 @@ public final class TableFormats {
             } catch (DisabledMountException _) {
               // The input was listed, so this ancestor is above its mount point.
             } catch (StorageException e) {
-              // A policy often grants one prefix, and whoever may read a table may read its log.
-              if (!path.isS3() || !e.isPermissionDenied()) {
+              if (!e.isPermissionDenied()) {
                 throw e;
+              }
+              // A policy often grants one prefix, and denies all of its ancestors.
+              if (likelyRoots.contains(candidate.root()) || (!path.isS3() && !candidate.marker().equals(ICEBERG))) {
+                throw StorageException.createPermissionError(
+                    "%s may be a table of %s, whose metadata says which files are current; allow listing %s: %s"
+                        .formatted(candidate.root(), candidate.marker().format(), path, e.getMessage()), e);
               }
             }
           });
@@ -274,17 +287,9 @@ public final class TableFormats {
 
   private static boolean hasIcebergMetadata(FileSystem storage, StoragePath metadata)
       throws StorageException {
-    try {
-      return storage.exists(metadata)
-          && storage.listLocated(metadata).stream()
-              .anyMatch(
-                  entry ->
-                      ICEBERG_METADATA_FILE.matcher(entry.status().path().getName()).matches());
-    } catch (StorageUnavailableException e) {
-      throw e;
-    } catch (StorageException _) {
-      return false; // Whoever may read a table's data may list its metadata, so this is no table.
-    }
+    return storage.findStatus(metadata).filter(FileStatus::isDirectory).isPresent()
+        && storage.listLocated(metadata).stream()
+            .anyMatch(entry -> ICEBERG_METADATA_FILE.matcher(entry.status().path().getName()).matches());
   }
 
   private static StorageException createFailure(StoragePath root, Marker marker) {

@@ -1,5 +1,6 @@
 package dev.millrace.table.listing;
 
+import java.util.HashSet;
 import dev.millrace.storage.ConcurrentCalls;
 import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.FileSystem;
@@ -95,9 +96,12 @@ public final class InputLister {
     Map<StoragePath, List<LocatedStatus.Block>> blocks = new HashMap<>();
     matches.files().values().removeIf(file -> file.status().isDirectoryMarker());
     var pruner = new PathPruner(predicate);
+    Set<StoragePath> openPaths = new HashSet<>();
     for (LocatedStatus file : matches.files().values()) {
       if (pruner.mayMatch(file.status().path())) {
         checkClosed(file);
+      } else if (file.openForWriting()) {
+        openPaths.add(file.status().path());
       }
       StoragePath path = file.status().path();
       StoragePath canonicalPath = links.resolveLinks(path);
@@ -113,6 +117,14 @@ public final class InputLister {
     tables.checkNoTable(storage, matches.wholeDirectories());
     List<InputFile> files = distinctFiles.listFiles();
     List<InputFile> kept = files.stream().filter(file -> pruner.mayMatch(file.path())).toList();
+    if (kept.isEmpty()) {
+      // Only a task can compare the predicate with the columns. It selects no row of this file.
+      kept =
+          files.reversed().stream()
+              .filter(file -> file.length() > 0 && !openPaths.contains(file.path()))
+              .limit(1)
+              .toList();
+    }
     matches.files().keySet().removeIf(path -> !pruner.mayMatch(path));
     blocks.keySet().retainAll(matches.files().keySet());
     checkNames(resolvedInputs, matches, kept);

@@ -69,7 +69,7 @@ class CommitSimulationTest {
               "fence",
               "crash",
               "catalog late request",
-              "catalog lost reply",
+              "catalog lost reply", "catalog repeated request",
               "storage late request");
     }
   }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one actor at a time, and switches at seeded points: before each storage call and each
- * statement of the catalog. A change can lose its request or its reply, or arrive late.
+ * statement of the catalog. A change can lose its request or its reply, arrive late, or arrive twice.
  */
 final class FaultScheduler implements AutoCloseable {
   static final String CATALOG_URI = "jdbc:faults:";
@@ -141,11 +141,11 @@ final class FaultScheduler implements AutoCloseable {
   private Object runChange(String kind, Callable<Object> change, Exception timeout)
       throws Exception {
     yieldTurn();
-    int fault = remainingFaultCount > 0 ? random.nextInt(kind.equals("catalog") ? 5 : 20) : 3;
-    if (fault < 3) {
+    int fault = remainingFaultCount > 0 ? random.nextInt(kind.equals("catalog") ? 6 : 24) : 4;
+    if (fault < 4) {
       remainingFaultCount--;
       faultCounts.merge(
-          kind + List.of(" lost request", " lost reply", " late request").get(fault),
+          kind + List.of(" lost request", " lost reply", " late request", " repeated request").get(fault),
           1,
           Integer::sum);
     }
@@ -160,6 +160,13 @@ final class FaultScheduler implements AutoCloseable {
               return null; // Nobody receives the refusal.
             }
           });
+    }
+    if (fault == 3) {
+      try {
+        change.call(); // The client library hides the lost reply, and reports that of its repetition.
+      } catch (InvocationTargetException | SQLException _) {
+        // The repetition is refused too.
+      }
     }
     Object result = fault == 0 || fault == 2 ? null : change.call();
     if (fault < 3) {

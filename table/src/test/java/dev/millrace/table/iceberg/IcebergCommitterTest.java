@@ -9,6 +9,8 @@ import static dev.millrace.table.iceberg.TestLake.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.table.catalog.TableTarget;
+import dev.millrace.storage.TableField;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.message.JobRequest;
@@ -67,6 +69,16 @@ class IcebergCommitterTest {
     lake.committer.deleteStaging(JobPlan.newBuilder().setStagingUri(plan.getStagingUri()).build());
     assertThat(TestLake.listStagedNames(plan)).containsExactly("new1");
     assertThat(lake.committer.resolveOutcome(plan, "")).isEqualTo(new StorageResult.Committed());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"date, '', but the table has [day]", "DAY, string, but the table has the type int"})
+  void refusesOtherColumnsAtSubmission(String name, String type, String expectedMessage) {
+    JobRequest.Builder request = createRequest("new", APPEND, "");
+    var column = new TableField(0, name, type, null, List.of(), List.of());
+    request.getProgramBuilder().putSettings(TableTarget.COLUMNS_SETTING, TableTarget.formatColumns(List.of(column)));
+
+    assertThatThrownBy(() -> lake.committer.planOutput(request.build(), false)).hasMessageContaining(expectedMessage);
   }
 
   @Test

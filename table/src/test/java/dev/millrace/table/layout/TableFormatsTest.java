@@ -3,6 +3,12 @@ package dev.millrace.table.layout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.FileSystem;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.Optional;
+import java.util.Set;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.FileStorage;
@@ -216,6 +222,28 @@ class TableFormatsTest {
     Files.writeString(
         marker.resolveSibling("_committed_12"), "{\"added\":[],\"removed\":[\"" + name + "\"]}");
     assertThatThrownBy(() -> listFiles(input)).hasMessageContainingAll(name, "has removed");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"table/data, dt=1, true", "table/dt=1, hour=1, true", "logs, events/dt=1, false", "events, dt=1, false"})
+  void refusesADeniedMarkerOnlyAtTheRootOfATablesLayout(String grantedPrefix, String partition, boolean isRefused) throws IOException {
+    StoragePath granted = StoragePath.parse("s3://bucket/" + grantedPrefix);
+    InvocationHandler policy =
+        (_, method, arguments) -> {
+          if (!((StoragePath) arguments[0]).startsWith(granted)) {
+            throw StorageException.createPermissionError("403", null);
+          }
+          return method.getName().equals("exists") ? false : Optional.empty();
+        };
+    var storage = (FileSystem) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {FileSystem.class}, policy);
+    var tables = new TableFormats();
+    tables.addFile(granted.resolve(partition + "/a.parquet"));
+
+    if (isRefused) {
+      assertThatThrownBy(() -> tables.checkNoTable(storage, Set.of())).hasMessageContaining("s3://bucket/table may be a table of");
+    } else {
+      tables.checkNoTable(storage, Set.of());
+    }
   }
 
   private List<InputFile> listFiles(String input) throws IOException {

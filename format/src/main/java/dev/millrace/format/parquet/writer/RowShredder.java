@@ -1,5 +1,6 @@
 package dev.millrace.format.parquet.writer;
 
+import dev.millrace.table.catalog.TableTarget;
 import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.encoding.DataType.Kind;
 import dev.millrace.format.encoding.Decoder;
@@ -113,7 +114,7 @@ final class RowShredder {
       element.setNum_children(components.size());
       List<String> names = components.stream().map(DataType::getSimpleName).toList();
       List<TableField> members =
-          field == null ? null : TableBinding.matchFields(names, field.children());
+          field == null ? null : TableTarget.matchFields(names, field.children());
       for (int index = 0; index < names.size(); index++) {
         children.add(
             addField(

@@ -21,52 +21,31 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public record TableBinding(List<TableField> columns, Set<Integer> requiredIds) {
   public static TableBinding bindColumns(TableSchema schema, TableTarget target) {
-    List<DataType> types = schema.columns().stream().map(column -> column.type()).toList();
     return new TableBinding(
-        target.schema().isEmpty()
-            ? deriveFields(schema.names(), types, new AtomicInteger(1))
-            : matchFields(schema.names(), target.schema()),
+        target.schema().isEmpty() ? deriveFields(schema) : TableTarget.matchFields(schema.names(), target.schema()),
         target.requiredIds());
   }
 
-  /** Returns the field of each name. Every field needs one. */
-  static List<TableField> matchFields(List<String> names, List<TableField> fields) {
-    List<String> fieldNames = fields.stream().map(TableField::name).toList();
-    List<TableField> matches =
-        names.stream()
-            .flatMap(name -> ColumnPath.findMatch(name, fieldNames).stream())
-            .distinct()
-            .map(name -> fields.get(fieldNames.indexOf(name)))
-            .toList();
-    if (matches.size() != names.size() || matches.size() != fields.size()) {
-      throw new IllegalArgumentException(
-          "the job writes the columns %s, but the table has %s".formatted(names, fieldNames));
-    }
-    return matches;
+  /** Returns the fields of a new table with the columns of {@code schema}. */
+  public static List<TableField> deriveFields(TableSchema schema) {
+    List<DataType> types = schema.columns().stream().map(column -> column.type()).toList();
+    return deriveFields(schema.names(), types, new AtomicInteger(1));
   }
 
   /** Returns the type as which values of {@code type}, in their encoding, are written. */
   public static DataType convertType(DataType type, TableField field) {
-    String own = getTypeName(type);
-    if (own.startsWith("decimal(") && field.type().startsWith("decimal(")) {
+    TableTarget.checkType(getTypeName(type), field);
+    if (type.kind() == Kind.DECIMAL) {
       String[] digits = field.type().split("[(), ]+", -1);
       return type.withAnnotations(
           List.of(new DecimalDigits(Integer.parseInt(digits[1]), Integer.parseInt(digits[2]))));
     }
     Kind kind =
-        switch (own + " to " + field.type()) {
-          case "int to long" -> Kind.LONG;
-          case "long to int" -> Kind.INT;
-          case "float to double" -> Kind.DOUBLE;
-          case "timestamptz to timestamp" -> Kind.INSTANT;
-          default -> {
-            if (!own.equals(field.type())) {
-              throw new IllegalArgumentException(
-                  "the job writes %s as %s, but the table has the type %s"
-                      .formatted(field.name(), own, field.type()));
-            }
-            yield type.kind();
-          }
+        switch (field.type()) {
+          case "long" -> Kind.LONG;
+          case "int" -> Kind.INT;
+          case "double" -> Kind.DOUBLE;
+          default -> type.kind();
         };
     return new DataType(kind, type.javaClass(), type.name(), type.components(), type.annotations());
   }
