@@ -52,9 +52,11 @@ class CommitSimulationTest {
       @TempDir(factory = MemoryDirectoryFactory.class) Path directory) throws Exception {
     for (int seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
       var random = new Random(seed * 0x9E3779B97F4A7C15L);
+      // Any 30 consecutive seeds pair each mode with each fault of its first commit request.
+      WriteMode mode = WriteMode.values()[seed % WriteMode.values().length];
       try (var lake = new TestLake(directory.resolve("seed-" + seed));
-          var scheduler = new FaultScheduler(random, lake.databaseUri, counts)) {
-        new Run(random, lake, scheduler).runAndCheck();
+          var scheduler = new FaultScheduler(random, lake.databaseUri, counts, seed % 6)) {
+        new Run(random, lake, scheduler, mode).runAndCheck();
       } catch (Exception | AssertionError e) {
         throw new AssertionError("Seed " + seed, e);
       }
@@ -86,13 +88,13 @@ class CommitSimulationTest {
     private boolean hasExpired;
     private @Nullable StorageResult outcome;
 
-    Run(Random random, TestLake lake, FaultScheduler scheduler) {
+    Run(Random random, TestLake lake, FaultScheduler scheduler, WriteMode mode) {
       this.random = random;
       this.lake = lake;
       this.scheduler = scheduler;
       committer =
           lake.createCommitter(scheduler.wrapStorage(lake.storage), FaultScheduler.CATALOG_URI);
-      mode = List.of(WriteMode.values()).get(random.nextInt(WriteMode.values().length));
+      this.mode = mode;
       isNewTable = mode == WriteMode.CREATE;
     }
 

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class FaultScheduler implements AutoCloseable {
   static final String CATALOG_URI = "jdbc:faults:";
 
+  static final List<String> FAULTS = List.of("lost request", "lost reply", "late request", "repeated request");
   private static final ThreadLocal<@Nullable Actor> CURRENT_ACTOR = new ThreadLocal<>();
 
   /** Ends an actor. */
@@ -45,9 +46,11 @@ final class FaultScheduler implements AutoCloseable {
   private final List<Throwable> failures = new ArrayList<>();
   private final Driver driver;
   private int remainingFaultCount = 4;
+  private int nextCatalogFault;
 
-  FaultScheduler(Random random, String databaseUri, Map<String, Integer> faultCounts)
-      throws SQLException {
+  /** {@code firstCatalogFault} is an index of {@link #FAULTS}, or greater for no fault. */
+  FaultScheduler(Random random, String databaseUri, Map<String, Integer> faultCounts, int firstCatalogFault) throws SQLException {
+    nextCatalogFault = firstCatalogFault;
     this.random = random;
     this.faultCounts = faultCounts;
     driver =
@@ -141,13 +144,14 @@ final class FaultScheduler implements AutoCloseable {
   private Object runChange(String kind, Callable<Object> change, Exception timeout)
       throws Exception {
     yieldTurn();
-    int fault = remainingFaultCount > 0 ? random.nextInt(kind.equals("catalog") ? 6 : 24) : 4;
-    if (fault < 4) {
+    int fault = remainingFaultCount > 0 ? random.nextInt(24) : FAULTS.size();
+    if (kind.equals("catalog")) {
+      fault = nextCatalogFault;
+      nextCatalogFault = remainingFaultCount > 1 ? random.nextInt(6) : FAULTS.size();
+    }
+    if (fault < FAULTS.size()) {
       remainingFaultCount--;
-      faultCounts.merge(
-          kind + List.of(" lost request", " lost reply", " late request", " repeated request").get(fault),
-          1,
-          Integer::sum);
+      faultCounts.merge(kind + " " + FAULTS.get(fault), 1, Integer::sum);
     }
     if (fault == 2) {
       startActor(
