@@ -51,7 +51,7 @@ record LeafBinder(Leaf leaf, NestedColumn column, ColumnType type, Kind untypedK
     }
     return switch (kind) {
       case NUMBER ->
-          bind(LeafBinder::toNumber, isUntyped ? LeafBinder::parseNumber : BatchColumn::getDecimal);
+          bind(Literal::findNumber, isUntyped ? LeafBinder::parseNumber : BatchColumn::getDecimal);
       // Adding 0.0 makes both zeros one value.
       case FLOAT ->
           bind(
@@ -67,7 +67,7 @@ record LeafBinder(Leaf leaf, NestedColumn column, ColumnType type, Kind untypedK
                   Optional.ofNullable(literal instanceof Literal.Bool bool ? bool.value() : null),
               BatchColumn::getBoolean);
       case TIMESTAMP ->
-          bind(LeafBinder::toInstant, isUntyped ? this::parseInstant : BatchColumn::getInstant);
+          bind(Literal::findInstant, isUntyped ? this::parseInstant : BatchColumn::getInstant);
       case STRING -> bindStrings(isUntyped);
       case UUID ->
           bind(
@@ -85,7 +85,7 @@ record LeafBinder(Leaf leaf, NestedColumn column, ColumnType type, Kind untypedK
   private Condition bindStrings(boolean isUntyped) {
     if (leaf.literals().getFirst() instanceof Literal.Timestamp) {
       // The statistics of strings say nothing about the timestamps that they spell.
-      Condition parsed = bind(LeafBinder::toInstant, BatchColumn::getInstant);
+      Condition parsed = bind(Literal::findInstant, BatchColumn::getInstant);
       return new LeafCondition(column) {
         @Override
         boolean testValue(int row) {
@@ -99,7 +99,7 @@ record LeafBinder(Leaf leaf, NestedColumn column, ColumnType type, Kind untypedK
       };
     }
     boolean mayBeAmbiguous =
-        isUntyped && getOperator().isOrdering() && toNumber(leaf.literals().getFirst()).isPresent();
+        isUntyped && getOperator().isOrdering() && leaf.literals().getFirst().findNumber().isPresent();
     return bind(
         literal -> toText(literal).map(Text::of),
         mayBeAmbiguous ? this::readUnambiguousText : BatchColumn::getText);
@@ -131,7 +131,7 @@ record LeafBinder(Leaf leaf, NestedColumn column, ColumnType type, Kind untypedK
     int numberOrder =
         new Literal.Text(text.toString())
             .findNumber()
-            .map(number -> number.compareTo(toNumber(literal).orElseThrow()))
+            .map(number -> number.compareTo(literal.findNumber().orElseThrow()))
             .orElse(textOrder);
     if (getOperator().accepts(textOrder) != getOperator().accepts(numberOrder)) {
       throw values.createValueError(
@@ -171,24 +171,12 @@ record LeafBinder(Leaf leaf, NestedColumn column, ColumnType type, Kind untypedK
     return Optional.ofNullable(literal instanceof Literal.Text text ? text.value() : null);
   }
 
-  private static Optional<BigDecimal> toNumber(Literal literal) {
-    return literal instanceof Literal.Numeric number
-        ? Optional.of(number.value())
-        : toText(literal).map(Literal.Text::new).flatMap(Literal.Text::findNumber);
-  }
-
-  private static Optional<Instant> toInstant(Literal literal) {
-    return literal instanceof Literal.Timestamp timestamp
-        ? Optional.of(timestamp.value())
-        : toText(literal).map(Literal.Text::new).flatMap(Literal.Text::findInstant);
-  }
-
   private static Optional<Double> toDouble(Literal literal, Function<BigDecimal, Double> rounding) {
     return switch (toText(literal).orElse("").toLowerCase(Locale.ROOT)) {
       case "nan" -> Optional.of(Double.NaN);
       case "inf", "infinity" -> Optional.of(Double.POSITIVE_INFINITY);
       case "-inf", "-infinity" -> Optional.of(Double.NEGATIVE_INFINITY);
-      default -> toNumber(literal).map(number -> rounding.apply(number) + 0.0);
+      default -> literal.findNumber().map(number -> rounding.apply(number) + 0.0);
     };
   }
 

@@ -47,12 +47,6 @@ public final class ParquetReader implements RangeSource<RowBatch> {
   }
 
   static ParquetReader open(
-      ObjectStore storage, InputSplit.Range range, Projection projection, int bufferBytes)
-      throws IOException {
-    return open(storage, range, projection, InputFilter.of(RowPredicate.TRUE), bufferBytes);
-  }
-
-  static ParquetReader open(
       ObjectStore storage,
       InputSplit.Range range,
       Projection projection,

@@ -1,5 +1,6 @@
 package dev.millrace.format.vector;
 
+import dev.millrace.table.predicate.PathPruner;
 import dev.millrace.api.Text;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.table.layout.PartitionValues;
@@ -68,24 +69,16 @@ public final class ColumnNames {
   /** Returns the column that the innermost matching directory above {@code file} supplies. */
   public static Optional<BatchColumn> findDirectoryColumn(
       StoragePath file, Field field, NullDirectory nullDirectory) throws SchemaException {
-    String normalizedName = normalizeName(field.name());
-    String[] segments = file.toString().split("/", -1);
-    for (int index = segments.length - 2; index >= 0; index--) {
-      String[] parts = segments[index].split("=", 2);
-      if (parts.length == 2
-          && normalizeName(PartitionValues.unescape(parts[0])).equals(normalizedName)) {
-        String value =
-            isDuckDbNull(parts, file, field, nullDirectory) ? null : HiveNames.parseValue(parts[1]);
-        var column =
-            new ConstantColumn(
-                field.name(), value == null ? null : Text.of(value), BatchColumn.Presence.PRESENT);
-        if (value != null && field.kind() == Field.Kind.TEXT) {
-          column.observeUntypedText(Text.of(value));
-        }
-        return Optional.of(column);
-      }
+    String[] parts = PathPruner.findDirectory(file, field.name()).orElse(null);
+    if (parts == null) {
+      return Optional.empty();
     }
-    return Optional.empty();
+    String value = isDuckDbNull(parts, file, field, nullDirectory) ? null : HiveNames.parseValue(parts[1]);
+    var column = new ConstantColumn(field.name(), value == null ? null : Text.of(value), BatchColumn.Presence.PRESENT);
+    if (value != null && field.kind() == Field.Kind.TEXT) {
+      column.observeUntypedText(Text.of(value));
+    }
+    return Optional.of(column);
   }
 
   private static boolean isDuckDbNull(

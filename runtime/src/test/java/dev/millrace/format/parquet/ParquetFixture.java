@@ -2,6 +2,8 @@ package dev.millrace.format.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.format.filter.InputFilter;
+import dev.millrace.table.predicate.RowPredicate;
 import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.vector.Projection;
 import dev.millrace.format.vector.RecordFactory;
@@ -57,7 +59,7 @@ public final class ParquetFixture {
     var projection =
         new Projection(RecordFactoryGenerator.describeField(dataType).children(), true);
     List<T> records = new ArrayList<>();
-    try (var reader = ParquetReader.open(storage, range, projection, bufferBytes)) {
+    try (var reader = ParquetReader.open(storage, range, projection, InputFilter.of(RowPredicate.TRUE), bufferBytes)) {
       for (RowBatch batch = reader.readNext(); batch != null; batch = reader.readNext()) {
         for (int row = 0; row < batch.getRowCount(); row++) {
           records.add(type.cast(factory.createObject(batch.getRecordColumn(), row)));

@@ -97,19 +97,8 @@ record RowFilters(Schema schema, boolean isExact) {
 
   /** Floating-point columns have none, because Iceberg orders NaN and the zeros differently. */
   private static Object convertLiteral(Literal literal, Type type) {
-    Optional<BigDecimal> number =
-        switch (literal) {
-          case Literal.Numeric(BigDecimal value) -> Optional.of(value);
-          case Literal.Text text -> text.findNumber();
-          default -> Optional.empty();
-        };
-    Optional<Instant> instant =
-        switch (literal) {
-          case Literal.Timestamp(Instant value) -> Optional.of(value);
-          case Literal.Text text -> text.findInstant();
-          default -> Optional.empty();
-        };
-    instant = instant.filter(time -> time.equals(time.truncatedTo(ChronoUnit.MICROS)));
+    Optional<BigDecimal> number = literal.findNumber();
+    Optional<Instant> instant = literal.findInstant().filter(time -> time.getNano() % 1000 == 0);
     Optional<?> converted =
         switch (type.typeId()) {
           case INTEGER -> number.map(BigDecimal::intValueExact);

@@ -44,23 +44,13 @@ public final class InputLister {
    */
   public static InputManifest pinInputs(FileSystem storage, List<StoragePath> inputs)
       throws StorageException {
-    return pinInputs(storage, inputs, false);
+    return pinInputs(storage, inputs, false, RowPredicate.TRUE, new ListingScope());
   }
 
-  /** With {@code allowEmpty}, a directory or glob may have no files. A literal path must exist. */
-  public static InputManifest pinInputs(
-      FileSystem storage, List<StoragePath> inputs, boolean allowEmpty) throws StorageException {
-    return pinInputs(storage, inputs, allowEmpty, new ListingScope());
-  }
-
-  /** Also adds the paths that it consults to {@code scope}, even if it fails. */
-  public static InputManifest pinInputs(
-      FileSystem storage, List<StoragePath> inputs, boolean allowEmpty, ListingScope scope)
-      throws StorageException {
-    return pinInputs(storage, inputs, allowEmpty, RowPredicate.TRUE, scope);
-  }
-
-  /** Also leaves out the files that {@code predicate} excludes, which may still be written. */
+  /**
+   * Also leaves out the files that {@code predicate} excludes, which may still be written, and adds the paths that it consults to {@code scope}, even if it fails.
+   * With {@code allowEmpty}, a directory or glob may have no files. A literal path must exist.
+   */
   public static InputManifest pinInputs(
       FileSystem storage,
       List<StoragePath> inputs,
@@ -73,11 +63,7 @@ public final class InputLister {
         .listInputs(inputs, predicate);
   }
 
-  InputManifest listInputs(List<StoragePath> inputs) throws StorageException {
-    return listInputs(inputs, RowPredicate.TRUE);
-  }
-
-  private InputManifest listInputs(List<StoragePath> inputs, RowPredicate predicate)
+  InputManifest listInputs(List<StoragePath> inputs, RowPredicate predicate)
       throws StorageException {
     if (inputs.isEmpty()) {
       throw new StorageException("The job has no input");

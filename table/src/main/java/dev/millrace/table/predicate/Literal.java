@@ -12,6 +12,16 @@ import java.util.regex.Pattern;
 
 /** A constant of a predicate, which is never null. Its {@code toString} is SQL. */
 public sealed interface Literal {
+  /** Returns the number that this is or spells. */
+  default Optional<BigDecimal> findNumber() {
+    return this instanceof Numeric number ? Optional.of(number.value) : Optional.empty();
+  }
+
+  /** Returns the date or timestamp that this is or spells in ISO 8601, by default in UTC. */
+  default Optional<Instant> findInstant() {
+    return this instanceof Timestamp time ? Optional.of(time.value) : Optional.empty();
+  }
+
   record Numeric(BigDecimal value) implements Literal {
     @Override
     public String toString() {
@@ -44,7 +54,7 @@ public sealed interface Literal {
     private static final Pattern NUMBER =
         Pattern.compile("[-+]?(\\d{1,400}(\\.\\d{0,400})?|\\.\\d{1,400})([eE][-+]?\\d{1,3})?");
 
-    /** Returns the date or timestamp of ISO 8601 that this spells. The default offset is UTC. */
+    @Override
     public Optional<Instant> findInstant() {
       Matcher parts = TIMESTAMP.matcher(value);
       if (!parts.matches()) {
@@ -65,7 +75,8 @@ public sealed interface Literal {
       }
     }
 
-    public Optional<BigDecimal> findNumber() {
+    @Override
+ public Optional<BigDecimal> findNumber() {
       return NUMBER.matcher(value).matches()
           ? Optional.of(new BigDecimal(value))
           : Optional.empty();

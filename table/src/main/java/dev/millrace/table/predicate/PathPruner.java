@@ -2,6 +2,7 @@ package dev.millrace.table.predicate;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.table.layout.PartitionValues;
 import dev.millrace.table.predicate.RowPredicate.And;
@@ -33,30 +34,24 @@ public final class PathPruner {
   public boolean mayMatch(StoragePath file) {
     return predicate.equals(RowPredicate.TRUE)
         || resultsByDirectory.computeIfAbsent(
-            file.getParent(), _ -> mayMatch(predicate, parseDirectories(file)));
+            file.getParent(), _ -> mayMatch(predicate, file));
   }
 
-  /**
-   * Returns the escaped value of each column of the directories above {@code file}, by the
-   * normalized name. The innermost directory of a column counts.
-   */
-  private static Map<String, String> parseDirectories(StoragePath file) {
-    Map<String, String> values = new HashMap<>();
-    for (String name : file.getParent().toString().split("/", -1)) {
-      if (name.contains("=")) {
-        String column = PartitionValues.unescape(name.substring(0, name.indexOf('=')));
-        values.put(ColumnPath.normalizeName(column), PartitionValues.getValue(name));
-      }
-    }
-    return values;
+  /** Returns the name and the escaped value of the innermost directory of {@code column}. */
+  public static Optional<String[]> findDirectory(StoragePath file, String column) {
+    String name = ColumnPath.normalizeName(column);
+    return List.of(file.getParent().toString().split("/", -1)).reversed().stream()
+        .map(directory -> directory.split("=", 2))
+        .filter(parts -> parts.length == 2 && ColumnPath.normalizeName(PartitionValues.unescape(parts[0])).equals(name))
+        .findFirst();
   }
 
-  private static boolean mayMatch(RowPredicate predicate, Map<String, String> directories) {
+  private static boolean mayMatch(RowPredicate predicate, StoragePath file) {
     return switch (predicate) {
-      case And and -> and.operands().stream().allMatch(operand -> mayMatch(operand, directories));
-      case Or or -> or.operands().stream().anyMatch(operand -> mayMatch(operand, directories));
+      case And and -> and.operands().stream().allMatch(operand -> mayMatch(operand, file));
+      case Or or -> or.operands().stream().anyMatch(operand -> mayMatch(operand, file));
       case Leaf leaf -> {
-        String escaped = directories.get(ColumnPath.normalizeName(leaf.column().toString()));
+        String escaped = findDirectory(file, leaf.column().toString()).map(parts -> parts[1]).orElse(null);
         if (escaped == null || escaped.equals("NULL") || leaf.column().names().size() > 1) {
           yield true;
         }
@@ -71,14 +66,10 @@ public final class PathPruner {
   /** A job that reads the column as a number makes a quoted literal one too. */
   private static boolean mayMatchAsNumber(Leaf leaf, String value) {
     return !leaf.literals().isEmpty()
-        && leaf.literals().stream().allMatch(literal -> findNumber(literal).isPresent())
+        && leaf.literals().stream().allMatch(literal -> literal.findNumber().isPresent())
         && mayMatchValue(
-            leaf.mapLiterals(literal -> new Literal.Numeric(findNumber(literal).orElseThrow())),
+            leaf.mapLiterals(literal -> new Literal.Numeric(literal.findNumber().orElseThrow())),
             value);
-  }
-
-  private static Optional<BigDecimal> findNumber(Literal literal) {
-    return literal instanceof Literal.Text text ? text.findNumber() : Optional.empty();
   }
 
   private static boolean mayMatchValue(Leaf leaf, String value) {

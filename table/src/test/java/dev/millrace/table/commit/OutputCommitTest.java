@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.millrace.table.predicate.RowPredicate;
 import dev.millrace.storage.FileSystem;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.PathNotFoundException;
@@ -332,7 +333,7 @@ class OutputCommitTest {
     var scope = new ListingScope();
 
     var _ =
-        catchThrowable(() -> InputLister.pinInputs(storage, List.of(getPath(input)), false, scope));
+        catchThrowable(() -> InputLister.pinInputs(storage, List.of(getPath(input)), false, RowPredicate.TRUE, scope));
 
     assertThat(scope.isAffectedBy(getPath("table/day=2"))).isEqualTo(isAffected);
     assertThat(scope.isAffectedBy(getPath("table"))).isTrue();
