@@ -2,16 +2,13 @@ package dev.millrace.cli.run;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.millrace.format.parquet.writer.TableBinding;
-import dev.millrace.table.catalog.TableUri;
-import dev.millrace.table.catalog.TableTarget;
-import dev.millrace.storage.TableField;
 import dev.millrace.cli.submit.JobDefinition;
 import dev.millrace.cli.submit.LocalArtifact;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.coordinator.http.api.JobSubmission;
 import dev.millrace.format.encoding.TableSchema;
+import dev.millrace.format.parquet.writer.TableBinding;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.format.record.StageSettings;
 import dev.millrace.format.vector.ColumnNames;
@@ -26,8 +23,11 @@ import dev.millrace.runtime.python.PythonProgram;
 import dev.millrace.storage.FileSystem;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.TableField;
 import dev.millrace.storage.file.FileStorage;
 import dev.millrace.storage.routing.RoutingStorage;
+import dev.millrace.table.catalog.TableTarget;
+import dev.millrace.table.catalog.TableUri;
 import dev.millrace.table.layout.BackfillSettings;
 import dev.millrace.table.pipeline.PipelineGraph;
 import java.io.IOException;
@@ -94,7 +94,11 @@ final class OutputLayout {
         layout.checkTableFormat();
       }
       return layout.writesTable()
-          ? prepared.withSettings(new JobSettings(prepared.program().settings()).withValue(TableTarget.COLUMNS_SETTING, TableTarget.formatColumns(layout.tableColumns)).values())
+          ? prepared.withSettings(
+              new JobSettings(prepared.program().settings())
+                  .withValue(
+                      TableTarget.COLUMNS_SETTING, TableTarget.formatColumns(layout.tableColumns))
+                  .values())
           : prepared;
     } catch (IllegalArgumentException e) {
       throw new CommandException(ExitCode.USAGE, e.getMessage(), e);
@@ -162,7 +166,10 @@ final class OutputLayout {
   }
 
   private void checkRows(Optional<PipelineGraph> graph) throws IOException {
-    if (graph.isEmpty() && partitionColumns.isEmpty() && pathPartitions.isEmpty() && !writesTable()) {
+    if (graph.isEmpty()
+        && partitionColumns.isEmpty()
+        && pathPartitions.isEmpty()
+        && !writesTable()) {
       return;
     }
     if (graph.isPresent() || settings.getJobClassName().isPresent()) {
@@ -177,7 +184,8 @@ final class OutputLayout {
       return;
     }
     Optional<TableSchema> declared = OutputOptions.fromSettings(settings).findDeclaredSchema();
-    List<String> names = declared.map(TableSchema::names).orElse(PythonProgram.listOutputColumnNames(settings));
+    List<String> names =
+        declared.map(TableSchema::names).orElse(PythonProgram.listOutputColumnNames(settings));
     tableColumns = declared.map(TableBinding::deriveFields).orElse(listUntypedFields(names));
     if (!names.isEmpty()) {
       checkPartitionColumns(List.of(names));
@@ -186,7 +194,9 @@ final class OutputLayout {
   }
 
   private static List<TableField> listUntypedFields(List<String> names) {
-    return names.stream().map(name -> new TableField(0, name, "", null, List.of(), List.of())).toList();
+    return names.stream()
+        .map(name -> new TableField(0, name, "", null, List.of(), List.of()))
+        .toList();
   }
 
   /** A single job is one stage without a name. */
@@ -224,12 +234,18 @@ final class OutputLayout {
         rows.checkResultType(stageSettings);
       }
       if (stage.isPublished()) {
-        var merged = new JobSettings(PipelineGraph.mergeSettings(settings.values(), stage.settings()));
+        var merged =
+            new JobSettings(PipelineGraph.mergeSettings(settings.values(), stage.settings()));
         Optional<TableSchema> declared = OutputOptions.fromSettings(merged).findDeclaredSchema();
-        List<TableSchema> schemas = declared.map(List::of).orElseGet(() -> rows.listPossibleSchemas(hasReducers));
+        List<TableSchema> schemas =
+            declared.map(List::of).orElseGet(() -> rows.listPossibleSchemas(hasReducers));
         List<List<String>> possibleColumns = schemas.stream().map(TableSchema::names).toList();
-        if (writesTable() && schemas.stream().map(TableBinding::deriveFields).distinct().count() == 1) {
-          tableColumns = declared.isPresent() || rows.hasExactTypes() ? TableBinding.deriveFields(schemas.getFirst()) : listUntypedFields(possibleColumns.getFirst());
+        if (writesTable()
+            && schemas.stream().map(TableBinding::deriveFields).distinct().count() == 1) {
+          tableColumns =
+              declared.isPresent() || rows.hasExactTypes()
+                  ? TableBinding.deriveFields(schemas.getFirst())
+                  : listUntypedFields(possibleColumns.getFirst());
         }
         checkPartitionColumns(possibleColumns);
         if (stage.name().isEmpty() || stage.name().equals(tableName)) {

@@ -14,7 +14,6 @@ import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.routing.RoutingStorage;
 import dev.millrace.table.TableScan;
 import dev.millrace.table.catalog.TableUri;
-import dev.millrace.table.manifest.InputManifest;
 import dev.millrace.table.manifest.ListingScope;
 import dev.millrace.table.pipeline.PipelineGraph;
 import dev.millrace.table.predicate.InputPredicates;
@@ -41,7 +40,10 @@ record InputPreflight(JobDefinition job, Predicate<StoragePath> pathFilter) {
             () -> {
               try (FileSystem storage = new RoutingStorage()) {
                 TableScan scan = TableScans.createScan(storage);
-                new ColumnCheck(storage, name -> listFiles(scan, name), name -> listUris(name).stream().allMatch(this::isChecked))
+                new ColumnCheck(
+                        storage,
+                        name -> listFiles(scan, name),
+                        name -> listUris(name).stream().allMatch(this::isChecked))
                     .checkJob(new JobSettings(job.program().settings()));
               }
               return null;

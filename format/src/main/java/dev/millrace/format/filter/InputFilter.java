@@ -1,12 +1,9 @@
 package dev.millrace.format.filter;
 
-import java.util.Objects;
-import java.util.HashMap;
 import dev.millrace.format.filter.ColumnType.Kind;
 import dev.millrace.format.record.FilterCount;
 import dev.millrace.format.record.InputTally;
 import dev.millrace.format.record.JobSettings;
-import dev.millrace.format.record.TaskFailure;
 import dev.millrace.format.vector.BatchColumn;
 import dev.millrace.format.vector.BatchColumn.Presence;
 import dev.millrace.format.vector.ColumnNames;
@@ -22,9 +19,11 @@ import dev.millrace.table.predicate.RowPredicate.IsNull;
 import dev.millrace.table.predicate.RowPredicate.Leaf;
 import dev.millrace.table.predicate.RowPredicate.Like;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -153,7 +152,8 @@ public final class InputFilter {
     if (column.getLeaf() instanceof ConstantColumn constant && constant.isNull(0)) {
       return Condition.createConstant(leaf instanceof IsNull test && !test.isNegated());
     }
-    Condition condition = bindColumn(leaf, createOperand(leaf), column, types.apply(column.getLeaf()));
+    Condition condition =
+        bindColumn(leaf, createOperand(leaf), column, types.apply(column.getLeaf()));
     return column.isTopLevel() && column.getLeaf() instanceof ConstantColumn
         ? evaluateConstant(condition).map(Condition::createConstant).orElse(condition)
         : condition;
@@ -162,13 +162,17 @@ public final class InputFilter {
   /** Returns the result of {@code leaf} for a directory that names a column of {@code file}. */
   private Optional<Boolean> evaluateDirectory(Leaf leaf, InputFile file, NullDirectory nulls)
       throws SchemaException {
-    if (file.tableFile() != null || getColumn(leaf).getLeaf() instanceof ConstantColumn || !getColumn(leaf).isTopLevel()) {
+    if (file.tableFile() != null
+        || getColumn(leaf).getLeaf() instanceof ConstantColumn
+        || !getColumn(leaf).isTopLevel()) {
       return Optional.empty();
     }
     Operand operand = createOperand(leaf);
     return ColumnNames.findDirectoryColumn(file.path(), createField(operand), nulls)
         .map(column -> new NestedColumn(column, 1))
-        .map(column -> new LeafBinder(leaf, column, ColumnType.of(Kind.UNTYPED), operand.untypedKind()))
+        .map(
+            column ->
+                new LeafBinder(leaf, column, ColumnType.of(Kind.UNTYPED), operand.untypedKind()))
         .flatMap(binder -> evaluateConstant(binder.bindLeaf()));
   }
 

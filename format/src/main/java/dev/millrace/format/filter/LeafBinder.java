@@ -99,7 +99,9 @@ record LeafBinder(Leaf leaf, NestedColumn column, ColumnType type, Kind untypedK
       };
     }
     boolean mayBeAmbiguous =
-        isUntyped && getOperator().isOrdering() && leaf.literals().getFirst().findNumber().isPresent();
+        isUntyped
+            && getOperator().isOrdering()
+            && leaf.literals().getFirst().findNumber().isPresent();
     return bind(
         literal -> toText(literal).map(Text::of),
         mayBeAmbiguous ? this::readUnambiguousText : BatchColumn::getText);

@@ -1,6 +1,5 @@
 package dev.millrace.format.reader;
 
-import java.util.function.Predicate;
 import dev.millrace.format.filter.InputFilter;
 import dev.millrace.format.range.RangeSource;
 import dev.millrace.format.range.StorageFailures;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Predicate;
 import org.apache.commons.io.function.IOFunction;
 
 /** Compares a typed job's columns with every file's header or footer, before the job starts. */
@@ -39,7 +39,10 @@ public final class ColumnCheck {
   private final Predicate<String> listsAllFiles;
 
   /** Both functions take the name of an input. */
-  public ColumnCheck(ObjectStore storage, IOFunction<String, List<InputFile>> inputLister, Predicate<String> listsAllFiles) {
+  public ColumnCheck(
+      ObjectStore storage,
+      IOFunction<String, List<InputFile>> inputLister,
+      Predicate<String> listsAllFiles) {
     this.storage = storage;
     this.inputLister = inputLister;
     this.listsAllFiles = listsAllFiles;
@@ -105,7 +108,8 @@ public final class ColumnCheck {
    * Evaluates the predicate on the start of the first files, and on further headers and footers
    * until each of its columns has been found. What this leaves open, the tasks decide.
    */
-  private void checkPredicate(List<InputFile> files, JobSettings settings, Projection projection, boolean isConclusive) {
+  private void checkPredicate(
+      List<InputFile> files, JobSettings settings, Projection projection, boolean isConclusive) {
     var tally = new InputTally();
     var filter =
         new InputFilter(SplitInput.parsePredicate(settings), projection.fields(), settings, tally);

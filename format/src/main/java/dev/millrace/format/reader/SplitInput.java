@@ -1,9 +1,5 @@
 package dev.millrace.format.reader;
 
-import dev.millrace.table.predicate.PathPruner;
-import dev.millrace.format.vector.SchemaException;
-import dev.millrace.storage.StorageUnavailableException;
-import dev.millrace.storage.StorageException;
 import dev.millrace.format.filter.InputFilter;
 import dev.millrace.format.parquet.ParquetReader;
 import dev.millrace.format.range.RangeSequence;
@@ -23,9 +19,13 @@ import dev.millrace.format.text.TextOptions;
 import dev.millrace.format.text.TextRows;
 import dev.millrace.format.vector.Projection;
 import dev.millrace.format.vector.RowBatch;
+import dev.millrace.format.vector.SchemaException;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.ObjectStore;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StorageUnavailableException;
 import dev.millrace.table.manifest.InputSplit;
+import dev.millrace.table.predicate.PathPruner;
 import dev.millrace.table.predicate.RowPredicate;
 import java.io.IOException;
 import java.util.List;
@@ -179,11 +179,14 @@ public final class SplitInput implements InputSource, AutoCloseable {
   }
 
   /** A file that its directories exclude may be incomplete, whether or not planning pruned it. */
-  private RangeSource<RowBatch> openUnlessIncomplete(InputSplit.Range range, Projection projection, InputFilter filter) throws IOException {
+  private RangeSource<RowBatch> openUnlessIncomplete(
+      InputSplit.Range range, Projection projection, InputFilter filter) throws IOException {
     try {
       return openRange(range, projection, filter);
     } catch (StorageException e) {
-      if (e instanceof SchemaException || e instanceof StorageUnavailableException || range.file().tableFile() != null
+      if (e instanceof SchemaException
+          || e instanceof StorageUnavailableException
+          || range.file().tableFile() != null
           || new PathPruner(parsePredicate(settings)).mayMatch(range.file().path())) {
         throw e;
       }

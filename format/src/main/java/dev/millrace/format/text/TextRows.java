@@ -84,7 +84,8 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
 
   @Override
   public @Nullable RowBatch readNext() throws IOException {
-    while ((!isExcluded || (isJson() && lacksMember(filter.getFields(), predicateRecords))) && (block = scanner.readBlock(reader::readNext, reader::recycle)) != null) {
+    while ((!isExcluded || (isJson() && lacksMember(filter.getFields(), predicateRecords)))
+        && (block = scanner.readBlock(reader::readNext, reader::recycle)) != null) {
       block.file.requestedDialect = Dialect.ofLayout(reader.getLayout());
       selectedCount = block.getLineCount();
       if (condition != null) {
@@ -125,7 +126,9 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
             index ->
                 (fields.get(index).nullability() != Field.Nullability.MAY_BE_ABSENT
                         && parent.getChild(index).getPresence() != BatchColumn.Presence.PRESENT)
-                    || (fields.get(index).kind() == Field.Kind.RECORD && parent.getChild(index).getPresence() == BatchColumn.Presence.PRESENT && lacksMember(fields.get(index).children(), parent.getChild(index))));
+                    || (fields.get(index).kind() == Field.Kind.RECORD
+                        && parent.getChild(index).getPresence() == BatchColumn.Presence.PRESENT
+                        && lacksMember(fields.get(index).children(), parent.getChild(index))));
   }
 
   /** Lets an excluded row show that the names of {@code fields} are not misspelled. */

@@ -1,10 +1,9 @@
 package dev.millrace.format.vector;
 
-import dev.millrace.table.predicate.PathPruner;
 import dev.millrace.api.Text;
 import dev.millrace.storage.StoragePath;
-import dev.millrace.table.layout.PartitionValues;
 import dev.millrace.table.predicate.ColumnPath;
+import dev.millrace.table.predicate.PathPruner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -73,8 +72,11 @@ public final class ColumnNames {
     if (parts == null) {
       return Optional.empty();
     }
-    String value = isDuckDbNull(parts, file, field, nullDirectory) ? null : HiveNames.parseValue(parts[1]);
-    var column = new ConstantColumn(field.name(), value == null ? null : Text.of(value), BatchColumn.Presence.PRESENT);
+    String value =
+        isDuckDbNull(parts, file, field, nullDirectory) ? null : HiveNames.parseValue(parts[1]);
+    var column =
+        new ConstantColumn(
+            field.name(), value == null ? null : Text.of(value), BatchColumn.Presence.PRESENT);
     if (value != null && field.kind() == Field.Kind.TEXT) {
       column.observeUntypedText(Text.of(value));
     }

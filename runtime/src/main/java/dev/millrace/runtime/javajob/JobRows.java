@@ -78,7 +78,10 @@ public final class JobRows {
     return Optional.of(columns);
   }
 
-  /** Returns each schema that the rows can have, or none if that is unknown. See {@link #hasExactTypes}. */
+  /**
+   * Returns each schema that the rows can have, or none if that is unknown. See {@link
+   * #hasExactTypes}.
+   */
   public List<TableSchema> listPossibleSchemas(boolean hasReducers) {
     List<DataType> keyColumns = job.keyType().getColumns();
     List<DataType> key = hasReducers ? keyColumns.subList(0, job.groupColumnCount()) : keyColumns;
@@ -110,7 +113,8 @@ public final class JobRows {
 
   /** Returns the names of the key's columns that every row has, whatever reduce writes. */
   public List<String> listGroupColumns() {
-    return nameColumns(job.keyType().getColumns().subList(0, job.groupColumnCount()), Stream.of()).names();
+    return nameColumns(job.keyType().getColumns().subList(0, job.groupColumnCount()), Stream.of())
+        .names();
   }
 
   /**
@@ -154,8 +158,8 @@ public final class JobRows {
 
   private static TableSchema nameColumns(List<DataType> key, Stream<DataType> values) {
     return TableSchema.nameColumns(
-            Stream.concat(key.stream(), values.flatMap(value -> value.getColumns().stream()))
-                .map(type -> new EncodedColumn(type, Encoding.VALUE, false))
-                .toList());
+        Stream.concat(key.stream(), values.flatMap(value -> value.getColumns().stream()))
+            .map(type -> new EncodedColumn(type, Encoding.VALUE, false))
+            .toList());
   }
 }

@@ -2,9 +2,8 @@ package dev.millrace.format.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.format.filter.InputFilter;
-import dev.millrace.table.predicate.RowPredicate;
 import dev.millrace.format.encoding.DataType;
+import dev.millrace.format.filter.InputFilter;
 import dev.millrace.format.vector.Projection;
 import dev.millrace.format.vector.RecordFactory;
 import dev.millrace.format.vector.RowBatch;
@@ -16,6 +15,7 @@ import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.routing.RoutingStorage;
 import dev.millrace.table.listing.InputLister;
 import dev.millrace.table.manifest.InputSplit;
+import dev.millrace.table.predicate.RowPredicate;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -59,7 +59,9 @@ public final class ParquetFixture {
     var projection =
         new Projection(RecordFactoryGenerator.describeField(dataType).children(), true);
     List<T> records = new ArrayList<>();
-    try (var reader = ParquetReader.open(storage, range, projection, InputFilter.of(RowPredicate.TRUE), bufferBytes)) {
+    try (var reader =
+        ParquetReader.open(
+            storage, range, projection, InputFilter.of(RowPredicate.TRUE), bufferBytes)) {
       for (RowBatch batch = reader.readNext(); batch != null; batch = reader.readNext()) {
         for (int row = 0; row < batch.getRowCount(); row++) {
           records.add(type.cast(factory.createObject(batch.getRecordColumn(), row)));

@@ -1,14 +1,13 @@
 package dev.millrace.format.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.millrace.format.filter.NestedColumn;
-import dev.millrace.storage.InputFile;
 import dev.millrace.format.reader.ColumnCheck;
 import dev.millrace.format.vector.Field;
+import dev.millrace.storage.InputFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What SQL leaves open: bad records, untyped text, directories and refusals. */
 class PredicateRulesTest {
@@ -89,7 +89,9 @@ class PredicateRulesTest {
       assertThatThrownBy(() -> fixture.readRows(files, "dt = '2027-01-05'", withDay))
           .hasMessageContaining("dt=2027-01-05/a.", "excludes the stored value that the job reads");
     }
-    assertThat(fixture.readRows(FilterFixture.pinFiles(directory, "TRUE"), "dt < '2027-01-06'", withDay))
+    assertThat(
+            fixture.readRows(
+                FilterFixture.pinFiles(directory, "TRUE"), "dt < '2027-01-06'", withDay))
         .contains("54 2027-01-04")
         .hasSize(4);
   }
@@ -98,7 +100,8 @@ class PredicateRulesTest {
   @ValueSource(strings = {"csv", "json", "parquet"})
   void aTaskChecksThePredicateIfEveryFileIsPruned(String format) throws Exception {
     Path partition = Files.createDirectory(directory.resolve("dt=2027-01-05"));
-    fixture.execute("COPY (SELECT 1 AS row_id, 'x' AS name) TO '%s/a.%s'".formatted(partition, format));
+    fixture.execute(
+        "COPY (SELECT 1 AS row_id, 'x' AS name) TO '%s/a.%s'".formatted(partition, format));
 
     assertThat(readRows("", "dt = '2027-01-06' AND name = 'x'")).isEmpty();
     fixture.tally.checkColumnsFound();
@@ -110,22 +113,30 @@ class PredicateRulesTest {
 
   @Test
   void findsAnOptionalColumnInExcludedJsonRows() throws IOException {
-    writeFile("a.json", "{\"row_id\": 1}\n{\"row_id\": 2, \"geo\": 5}\n{\"row_id\": 3, \"geo\": {\"zone\": 7}}\n");
+    writeFile(
+        "a.json",
+        "{\"row_id\": 1}\n{\"row_id\": 2, \"geo\": 5}\n{\"row_id\": 3, \"geo\": {\"zone\": 7}}\n");
     List<InputFile> files = FilterFixture.pinFiles(directory, "TRUE");
 
     for (String name : List.of("zone", "zon")) {
       Field field = NestedColumn.createField(List.of("geo", name), Field.Kind.LONG);
       assertThat(fixture.readRows(files, "row_id = 1", List.of(field))).containsExactly("null");
     }
-    assertThat(fixture.tally.getColumnPresence()).containsEntry("geo", true).containsEntry("geo.zone", true).containsEntry("geo.zon", false);
+    assertThat(fixture.tally.getColumnPresence())
+        .containsEntry("geo", true)
+        .containsEntry("geo.zone", true)
+        .containsEntry("geo.zon", false);
   }
 
   @Test
   void leavesAnUnknownColumnToTheTasksIfTheInputHasOtherFiles() throws IOException {
     writeFile("a.csv", "row_id\n1\n");
-    var check = new ColumnCheck(ParquetFixture.STORAGE, _ -> FilterFixture.pinFiles(directory, "TRUE"), _ -> false);
+    var check =
+        new ColumnCheck(
+            ParquetFixture.STORAGE, _ -> FilterFixture.pinFiles(directory, "TRUE"), _ -> false);
 
-    assertThatCode(() -> check.checkJob(FilterFixture.createSettings("tier = 1", FIELDS))).doesNotThrowAnyException();
+    assertThatCode(() -> check.checkJob(FilterFixture.createSettings("tier = 1", FIELDS)))
+        .doesNotThrowAnyException();
   }
 
   @Test
@@ -203,7 +214,10 @@ class PredicateRulesTest {
 
   private void checkJob(String name, String predicate) throws IOException {
     new ColumnCheck(
-            ParquetFixture.STORAGE, _ -> FilterFixture.pinFiles(directory.resolve(name), predicate), _ -> true).checkJob(FilterFixture.createSettings(predicate, FIELDS));
+            ParquetFixture.STORAGE,
+            _ -> FilterFixture.pinFiles(directory.resolve(name), predicate),
+            _ -> true)
+        .checkJob(FilterFixture.createSettings(predicate, FIELDS));
   }
 
   private List<String> readRows(String name, String predicate) throws IOException {

@@ -1,11 +1,11 @@
 package dev.millrace.table.catalog;
 
-import dev.millrace.protocol.message.FieldDefinition;
-import dev.millrace.table.predicate.ColumnPath;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.protocol.message.FieldDefinition;
 import dev.millrace.protocol.message.TargetDefinition;
 import dev.millrace.storage.TableField;
+import dev.millrace.table.predicate.ColumnPath;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +40,8 @@ public record TableTarget(
   }
 
   public static String formatColumns(List<TableField> columns) {
-    return Base64.getEncoder().encodeToString(TableMessages.toParent(columns).build().toByteArray());
+    return Base64.getEncoder()
+        .encodeToString(TableMessages.toParent(columns).build().toByteArray());
   }
 
   /** Throws IllegalArgumentException if the job's known columns do not fit {@code fields}. */
@@ -81,9 +82,11 @@ public record TableTarget(
   public static void checkType(String type, TableField field) {
     if (!type.equals(field.type())
         && !(type + " to " + field.type())
-            .matches(" to .*|int to long|long to int|float to double|timestamptz to timestamp|decimal.* to decimal.*")) {
+            .matches(
+                " to .*|int to long|long to int|float to double|timestamptz to timestamp|decimal.* to decimal.*")) {
       throw new IllegalArgumentException(
-          "the job writes %s as %s, but the table has the type %s".formatted(field.name(), type, field.type()));
+          "the job writes %s as %s, but the table has the type %s"
+              .formatted(field.name(), type, field.type()));
     }
   }
 

@@ -141,8 +141,10 @@ public record DirectoryScan(FileSystem storage, FileLister lister) implements Ta
         .manifestsByName()
         .forEach(
             (name, listed) -> {
-              if (PinnedInput.computeDigest(listed).equals(plan.getPipeline().getInputDigestsMap().get(name))) {
-                inputs.put(name, listed); // The last file of a pruned input may be outside the union.
+              if (PinnedInput.computeDigest(listed)
+                  .equals(plan.getPipeline().getInputDigestsMap().get(name))) {
+                inputs.put(
+                    name, listed); // The last file of a pruned input may be outside the union.
                 return;
               }
               if (!versions.containsAll(listVersions(listed.files().stream()))) {

@@ -1,6 +1,5 @@
 package dev.millrace.table.iceberg;
 
-import dev.millrace.table.predicate.SchemaCheck;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.message.InputRange;
@@ -21,6 +20,7 @@ import dev.millrace.table.manifest.ListingScope;
 import dev.millrace.table.pipeline.PipelineGraph;
 import dev.millrace.table.pipeline.StageLayout;
 import dev.millrace.table.predicate.RowPredicate;
+import dev.millrace.table.predicate.SchemaCheck;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -64,7 +64,7 @@ public record IcebergScan(
     }
 
     List<String> tableUris = uris.stream().filter(TableUri::isTable).distinct().toList();
- for (String uri : tableUris) {
+    for (String uri : tableUris) {
       var access =
           new Catalogs(
               storage,
@@ -81,7 +81,10 @@ public record IcebergScan(
       versionsByUri.put(uri, table.version());
       manifests.add(table.manifest());
       // Beside other files the tasks decide, because a column may be in only some of them.
-      if (uri.equals(tableUris.getLast()) && (uris.size() == 1 || (isOneInput(uris) && manifests.stream().allMatch(found -> found.files().isEmpty())))) {
+      if (uri.equals(tableUris.getLast())
+          && (uris.size() == 1
+              || (isOneInput(uris)
+                  && manifests.stream().allMatch(found -> found.files().isEmpty())))) {
         SchemaCheck.checkPredicate(predicate, TableUri.parse(uri).toString(), table.fields());
       }
     }

@@ -1,11 +1,11 @@
 package dev.millrace.table.iceberg;
 
-import dev.millrace.table.catalog.TableTarget;
 import dev.millrace.protocol.message.TableOutput;
 import dev.millrace.protocol.message.TargetDefinition;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.table.catalog.TableMessages;
+import dev.millrace.table.catalog.TableTarget;
 import dev.millrace.table.catalog.TableUri;
 import dev.millrace.table.catalog.WriteMode;
 import java.io.IOException;
@@ -45,7 +45,8 @@ record OutputPlanner(Catalog catalog, TableUri uri, TableOutput request) {
       }
     }
 
-    TableTarget.checkColumns(request.getSettingsMap(), SnapshotPlanner.convertFields(table.schema().asStruct(), null));
+    TableTarget.checkColumns(
+        request.getSettingsMap(), SnapshotPlanner.convertFields(table.schema().asStruct(), null));
     List<PartitionField> requested = RoundFiles.createSpec(table.schema(), request).fields();
     if (!requested.isEmpty()
         && !describeFields(requested).equals(describeFields(table.spec().fields()))) {

@@ -5,7 +5,6 @@ import dev.millrace.table.predicate.Literal;
 import dev.millrace.table.predicate.RowPredicate;
 import java.math.BigDecimal;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import org.apache.iceberg.DataFile;

@@ -12,7 +12,6 @@ import dev.millrace.storage.TableFile;
 import dev.millrace.table.catalog.TableUri;
 import dev.millrace.table.manifest.InputManifest;
 import dev.millrace.table.predicate.RowPredicate;
-import dev.millrace.table.predicate.SchemaCheck;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -47,7 +46,8 @@ import org.jspecify.annotations.Nullable;
 /** Lists the data files of one snapshot of a table, with the delete files of each. */
 final class SnapshotPlanner {
   /** {@code isEmpty} is about the whole table, before pruning. */
-  record Result(TableVersion version, List<TableField> fields, InputManifest manifest, boolean isEmpty) {}
+  record Result(
+      TableVersion version, List<TableField> fields, InputManifest manifest, boolean isEmpty) {}
 
   /** The plan lists a delete file once for each data file to which it applies. */
   private static final int MAX_DELETE_COUNT = 1_000_000;
@@ -110,8 +110,8 @@ final class SnapshotPlanner {
     try (var planned =
         table
             .newScan()
-.ignoreResiduals() // Otherwise the other columns of an equality delete prune it.
-.filter(new RowFilters(schema, false).convertPredicate(predicate))
+            .ignoreResiduals() // Otherwise the other columns of an equality delete prune it.
+            .filter(new RowFilters(schema, false).convertPredicate(predicate))
             .planFiles()) {
       for (FileScanTask task : planned) {
         if (tasks.size() == InputManifest.MAX_FILE_COUNT) {
@@ -151,7 +151,9 @@ final class SnapshotPlanner {
         Long.parseLong(summary.getOrDefault(SnapshotSummary.TOTAL_FILE_SIZE_PROP, "0"))
             - lengthsByLocation.values().stream().mapToLong(Long::longValue).sum();
     return new Result(
-        Catalogs.getVersion(table.operations().current()), fields, new InputManifest(
+        Catalogs.getVersion(table.operations().current()),
+        fields,
+        new InputManifest(
             files,
             List.of(),
             blocks,

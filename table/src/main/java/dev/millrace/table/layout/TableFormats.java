@@ -71,7 +71,7 @@ public final class TableFormats {
   private record Candidate(StoragePath root, Marker marker) {}
 
   private final Set<Candidate> candidates = new LinkedHashSet<>();
-  
+
   /** The directories below which a file lies as in a table: in partitions, or in {@code data}. */
   private final Set<StoragePath> likelyRoots = new HashSet<>();
 
@@ -268,10 +268,13 @@ public final class TableFormats {
                 throw e;
               }
               // A policy often grants one prefix, and denies all of its ancestors.
-              if (likelyRoots.contains(candidate.root()) || (!path.isS3() && !candidate.marker().equals(ICEBERG))) {
+              if (likelyRoots.contains(candidate.root())
+                  || (!path.isS3() && !candidate.marker().equals(ICEBERG))) {
                 throw StorageException.createPermissionError(
                     "%s may be a table of %s, whose metadata says which files are current; allow listing %s: %s"
-                        .formatted(candidate.root(), candidate.marker().format(), path, e.getMessage()), e);
+                        .formatted(
+                            candidate.root(), candidate.marker().format(), path, e.getMessage()),
+                    e);
               }
             }
           });
@@ -289,7 +292,8 @@ public final class TableFormats {
       throws StorageException {
     return storage.findStatus(metadata).filter(FileStatus::isDirectory).isPresent()
         && storage.listLocated(metadata).stream()
-            .anyMatch(entry -> ICEBERG_METADATA_FILE.matcher(entry.status().path().getName()).matches());
+            .anyMatch(
+                entry -> ICEBERG_METADATA_FILE.matcher(entry.status().path().getName()).matches());
   }
 
   private static StorageException createFailure(StoragePath root, Marker marker) {

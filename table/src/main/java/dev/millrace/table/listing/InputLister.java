@@ -1,6 +1,5 @@
 package dev.millrace.table.listing;
 
-import java.util.HashSet;
 import dev.millrace.storage.ConcurrentCalls;
 import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.FileSystem;
@@ -20,6 +19,7 @@ import dev.millrace.table.predicate.PathPruner;
 import dev.millrace.table.predicate.RowPredicate;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,8 +48,9 @@ public final class InputLister {
   }
 
   /**
-   * Also leaves out the files that {@code predicate} excludes, which may still be written, and adds the paths that it consults to {@code scope}, even if it fails.
-   * With {@code allowEmpty}, a directory or glob may have no files. A literal path must exist.
+   * Also leaves out the files that {@code predicate} excludes, which may still be written, and adds
+   * the paths that it consults to {@code scope}, even if it fails. With {@code allowEmpty}, a
+   * directory or glob may have no files. A literal path must exist.
    */
   public static InputManifest pinInputs(
       FileSystem storage,

@@ -76,7 +76,7 @@ public sealed interface Literal {
     }
 
     @Override
- public Optional<BigDecimal> findNumber() {
+    public Optional<BigDecimal> findNumber() {
       return NUMBER.matcher(value).matches()
           ? Optional.of(new BigDecimal(value))
           : Optional.empty();

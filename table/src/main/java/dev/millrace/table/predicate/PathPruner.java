@@ -2,7 +2,6 @@ package dev.millrace.table.predicate;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.List;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.table.layout.PartitionValues;
 import dev.millrace.table.predicate.RowPredicate.And;
@@ -15,6 +14,7 @@ import dev.millrace.table.predicate.RowPredicate.Or;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -33,8 +33,7 @@ public final class PathPruner {
   /** Returns false only if the predicate excludes every row that {@code file} may have. */
   public boolean mayMatch(StoragePath file) {
     return predicate.equals(RowPredicate.TRUE)
-        || resultsByDirectory.computeIfAbsent(
-            file.getParent(), _ -> mayMatch(predicate, file));
+        || resultsByDirectory.computeIfAbsent(file.getParent(), _ -> mayMatch(predicate, file));
   }
 
   /** Returns the name and the escaped value of the innermost directory of {@code column}. */
@@ -42,7 +41,10 @@ public final class PathPruner {
     String name = ColumnPath.normalizeName(column);
     return List.of(file.getParent().toString().split("/", -1)).reversed().stream()
         .map(directory -> directory.split("=", 2))
-        .filter(parts -> parts.length == 2 && ColumnPath.normalizeName(PartitionValues.unescape(parts[0])).equals(name))
+        .filter(
+            parts ->
+                parts.length == 2
+                    && ColumnPath.normalizeName(PartitionValues.unescape(parts[0])).equals(name))
         .findFirst();
   }
 
@@ -51,7 +53,8 @@ public final class PathPruner {
       case And and -> and.operands().stream().allMatch(operand -> mayMatch(operand, file));
       case Or or -> or.operands().stream().anyMatch(operand -> mayMatch(operand, file));
       case Leaf leaf -> {
-        String escaped = findDirectory(file, leaf.column().toString()).map(parts -> parts[1]).orElse(null);
+        String escaped =
+            findDirectory(file, leaf.column().toString()).map(parts -> parts[1]).orElse(null);
         if (escaped == null || escaped.equals("NULL") || leaf.column().names().size() > 1) {
           yield true;
         }

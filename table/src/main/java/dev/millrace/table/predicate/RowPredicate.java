@@ -69,7 +69,8 @@ public sealed interface RowPredicate {
      * literals. Strings are timestamps if all of them spell one.
      */
     default Leaf inferLiteralTypes() {
-      return literals().stream().allMatch(old -> old.findInstant().isPresent()) ? mapLiterals(old -> new Literal.Timestamp(old.findInstant().orElseThrow()))
+      return literals().stream().allMatch(old -> old.findInstant().isPresent())
+          ? mapLiterals(old -> new Literal.Timestamp(old.findInstant().orElseThrow()))
           : this;
     }
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.millrace.table.predicate.RowPredicate;
 import dev.millrace.storage.FileSystem;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.PathNotFoundException;
@@ -20,6 +19,7 @@ import dev.millrace.table.commit.OutputCommit.Overwrite;
 import dev.millrace.table.layout.StagingLayout;
 import dev.millrace.table.listing.InputLister;
 import dev.millrace.table.manifest.ListingScope;
+import dev.millrace.table.predicate.RowPredicate;
 import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -333,7 +333,10 @@ class OutputCommitTest {
     var scope = new ListingScope();
 
     var _ =
-        catchThrowable(() -> InputLister.pinInputs(storage, List.of(getPath(input)), false, RowPredicate.TRUE, scope));
+        catchThrowable(
+            () ->
+                InputLister.pinInputs(
+                    storage, List.of(getPath(input)), false, RowPredicate.TRUE, scope));
 
     assertThat(scope.isAffectedBy(getPath("table/day=2"))).isEqualTo(isAffected);
     assertThat(scope.isAffectedBy(getPath("table"))).isTrue();

@@ -71,7 +71,8 @@ class CommitSimulationTest {
               "fence",
               "crash",
               "catalog late request",
-              "catalog lost reply", "catalog repeated request",
+              "catalog lost reply",
+              "catalog repeated request",
               "storage late request");
     }
   }

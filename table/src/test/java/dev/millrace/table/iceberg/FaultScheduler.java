@@ -22,12 +22,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one actor at a time, and switches at seeded points: before each storage call and each
- * statement of the catalog. A change can lose its request or its reply, arrive late, or arrive twice.
+ * statement of the catalog. A change can lose its request or its reply, arrive late, or arrive
+ * twice.
  */
 final class FaultScheduler implements AutoCloseable {
   static final String CATALOG_URI = "jdbc:faults:";
 
-  static final List<String> FAULTS = List.of("lost request", "lost reply", "late request", "repeated request");
+  static final List<String> FAULTS =
+      List.of("lost request", "lost reply", "late request", "repeated request");
   private static final ThreadLocal<@Nullable Actor> CURRENT_ACTOR = new ThreadLocal<>();
 
   /** Ends an actor. */
@@ -49,7 +51,9 @@ final class FaultScheduler implements AutoCloseable {
   private int nextCatalogFault;
 
   /** {@code firstCatalogFault} is an index of {@link #FAULTS}, or greater for no fault. */
-  FaultScheduler(Random random, String databaseUri, Map<String, Integer> faultCounts, int firstCatalogFault) throws SQLException {
+  FaultScheduler(
+      Random random, String databaseUri, Map<String, Integer> faultCounts, int firstCatalogFault)
+      throws SQLException {
     nextCatalogFault = firstCatalogFault;
     this.random = random;
     this.faultCounts = faultCounts;
@@ -167,9 +171,14 @@ final class FaultScheduler implements AutoCloseable {
     }
     if (fault == 3) {
       try {
-        change.call(); // The client library hides the lost reply, and reports that of its repetition.
+        change
+            .call(); // The client library hides the lost reply, and reports that of its repetition.
       } catch (InvocationTargetException | SQLException _) {
         // The repetition is refused too.
+      }
+      if (kind.equals("catalog")) {
+        // A conflict. Unlike SQLite's duplicate key, it makes the library clean up a creation.
+        return 0;
       }
     }
     Object result = fault == 0 || fault == 2 ? null : change.call();

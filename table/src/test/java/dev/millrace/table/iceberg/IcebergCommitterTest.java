@@ -9,13 +9,13 @@ import static dev.millrace.table.iceberg.TestLake.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.millrace.table.catalog.TableTarget;
-import dev.millrace.storage.TableField;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.storage.TableField;
 import dev.millrace.table.StorageResult;
 import dev.millrace.table.StorageResult.Difference;
+import dev.millrace.table.catalog.TableTarget;
 import dev.millrace.table.catalog.WriteMode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -76,9 +76,12 @@ class IcebergCommitterTest {
   void refusesOtherColumnsAtSubmission(String name, String type, String expectedMessage) {
     JobRequest.Builder request = createRequest("new", APPEND, "");
     var column = new TableField(0, name, type, null, List.of(), List.of());
-    request.getProgramBuilder().putSettings(TableTarget.COLUMNS_SETTING, TableTarget.formatColumns(List.of(column)));
+    request
+        .getProgramBuilder()
+        .putSettings(TableTarget.COLUMNS_SETTING, TableTarget.formatColumns(List.of(column)));
 
-    assertThatThrownBy(() -> lake.committer.planOutput(request.build(), false)).hasMessageContaining(expectedMessage);
+    assertThatThrownBy(() -> lake.committer.planOutput(request.build(), false))
+        .hasMessageContaining(expectedMessage);
   }
 
   @Test

@@ -1,14 +1,9 @@
 package dev.millrace.table.iceberg;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static java.util.Objects.requireNonNull;
-import org.apache.iceberg.types.Conversions;
-import org.apache.iceberg.FileMetadata;
-import org.apache.iceberg.Metrics;
-import java.nio.ByteBuffer;
-import java.util.Map;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.message.JobRequest;
@@ -19,11 +14,16 @@ import dev.millrace.table.manifest.InputManifest;
 import dev.millrace.table.manifest.ListingScope;
 import dev.millrace.table.predicate.RowPredicate;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.Metrics;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -116,27 +116,42 @@ class IcebergScanTest {
   @Test
   void keepsAnEqualityDeleteWhoseOtherColumnsThePredicateExcludes() throws IOException {
     Table table = lake.loadTable();
-    Map<Integer, ByteBuffer> bounds = Map.of(2, Conversions.toByteBuffer(Types.IntegerType.get(), 5));
-    table.newRowDelta().addDeletes(
+    Map<Integer, ByteBuffer> bounds =
+        Map.of(2, Conversions.toByteBuffer(Types.IntegerType.get(), 5));
+    table
+        .newRowDelta()
+        .addDeletes(
             FileMetadata.deleteFileBuilder(table.spec())
                 .ofEqualityDeletes(1)
                 .withPath(Files.createFile(lake.directory.resolve("deletes.parquet")).toString())
                 .withPartitionPath("day=1")
                 .withFileSizeInBytes(0)
-                .withMetrics(new Metrics(1L, null, Map.of(2, 1L), Map.of(2, 0L), null, bounds, bounds))
+                .withMetrics(
+                    new Metrics(1L, null, Map.of(2, 1L), Map.of(2, 0L), null, bounds, bounds))
                 .build())
         .commit();
 
-    InputManifest manifest = scan.pinInputs(REQUEST.getInputUrisList(), false, RowPredicate.parse("day = 1 AND other = 1"), new ListingScope());
+    InputManifest manifest =
+        scan.pinInputs(
+            REQUEST.getInputUrisList(),
+            false,
+            RowPredicate.parse("day = 1 AND other = 1"),
+            new ListingScope());
 
     assertThat(requireNonNull(manifest.files().getFirst().tableFile()).deleteFiles()).hasSize(1);
   }
 
   @Test
   void refusesAnUnknownColumnIfSeveralTablesArePrunedEntirely() {
-    List<String> uris = List.of(TestLake.TABLE_URI, TestLake.TABLE_URI + "@" + lake.loadTable().currentSnapshot().parentId());
+    List<String> uris =
+        List.of(
+            TestLake.TABLE_URI,
+            TestLake.TABLE_URI + "@" + lake.loadTable().currentSnapshot().parentId());
 
-    assertThatThrownBy(() -> scan.pinInputs(uris, false, RowPredicate.parse("day = 9 AND ohter = 1"), new ListingScope()))
+    assertThatThrownBy(
+            () ->
+                scan.pinInputs(
+                    uris, false, RowPredicate.parse("day = 9 AND ohter = 1"), new ListingScope()))
         .hasMessageContaining("--where names the column ohter");
   }
 

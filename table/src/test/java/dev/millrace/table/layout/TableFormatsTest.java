@@ -3,22 +3,22 @@ package dev.millrace.table.layout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.millrace.storage.StorageException;
 import dev.millrace.storage.FileSystem;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
-import java.util.Optional;
-import java.util.Set;
 import dev.millrace.storage.InputFile;
+import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.FileStorage;
 import dev.millrace.storage.routing.RoutingStorage;
 import dev.millrace.table.commit.OutputPathChecker;
 import dev.millrace.table.listing.InputLister;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -225,8 +225,14 @@ class TableFormatsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"table/data, dt=1, true", "table/dt=1, hour=1, true", "logs, events/dt=1, false", "events, dt=1, false"})
-  void refusesADeniedMarkerOnlyAtTheRootOfATablesLayout(String grantedPrefix, String partition, boolean isRefused) throws IOException {
+  @CsvSource({
+    "table/data, dt=1, true",
+    "table/dt=1, hour=1, true",
+    "logs, events/dt=1, false",
+    "events, dt=1, false"
+  })
+  void refusesADeniedMarkerOnlyAtTheRootOfATablesLayout(
+      String grantedPrefix, String partition, boolean isRefused) throws IOException {
     StoragePath granted = StoragePath.parse("s3://bucket/" + grantedPrefix);
     InvocationHandler policy =
         (_, method, arguments) -> {
@@ -235,12 +241,16 @@ class TableFormatsTest {
           }
           return method.getName().equals("exists") ? false : Optional.empty();
         };
-    var storage = (FileSystem) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {FileSystem.class}, policy);
+    var storage =
+        (FileSystem)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {FileSystem.class}, policy);
     var tables = new TableFormats();
     tables.addFile(granted.resolve(partition + "/a.parquet"));
 
     if (isRefused) {
-      assertThatThrownBy(() -> tables.checkNoTable(storage, Set.of())).hasMessageContaining("s3://bucket/table may be a table of");
+      assertThatThrownBy(() -> tables.checkNoTable(storage, Set.of()))
+          .hasMessageContaining("s3://bucket/table may be a table of");
     } else {
       tables.checkNoTable(storage, Set.of());
     }

@@ -3,12 +3,12 @@ package dev.millrace.table.listing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.millrace.table.predicate.RowPredicate;
 import dev.millrace.storage.FileSystem;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.FileStorage;
 import dev.millrace.table.manifest.ListingScope;
+import dev.millrace.table.predicate.RowPredicate;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -216,7 +216,9 @@ class StableListingTest {
 
   private List<String> listNames(String input, Duration timeout) throws IOException {
     return new InputLister(new StableListing(storage, false, new ListingScope(), timeout))
-        .listInputs(List.of(StoragePath.of(directory).resolve(input)), RowPredicate.TRUE).files().stream()
+            .listInputs(List.of(StoragePath.of(directory).resolve(input)), RowPredicate.TRUE)
+            .files()
+            .stream()
             .map(file -> directory.relativize(Path.of(file.path().path())).toString())
             .toList();
   }

@@ -1,6 +1,5 @@
 package dev.millrace.format.parquet.writer;
 
-import dev.millrace.table.catalog.TableTarget;
 import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.encoding.DataType.Kind;
 import dev.millrace.format.encoding.Decoder;
@@ -9,6 +8,7 @@ import dev.millrace.format.encoding.EncodedRow;
 import dev.millrace.format.encoding.Encoding;
 import dev.millrace.format.encoding.TableSchema;
 import dev.millrace.storage.TableField;
+import dev.millrace.table.catalog.TableTarget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

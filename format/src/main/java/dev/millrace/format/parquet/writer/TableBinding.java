@@ -6,7 +6,6 @@ import dev.millrace.format.encoding.DecimalDigits;
 import dev.millrace.format.encoding.TableSchema;
 import dev.millrace.storage.TableField;
 import dev.millrace.table.catalog.TableTarget;
-import dev.millrace.table.predicate.ColumnPath;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -22,7 +21,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 public record TableBinding(List<TableField> columns, Set<Integer> requiredIds) {
   public static TableBinding bindColumns(TableSchema schema, TableTarget target) {
     return new TableBinding(
-        target.schema().isEmpty() ? deriveFields(schema) : TableTarget.matchFields(schema.names(), target.schema()),
+        target.schema().isEmpty()
+            ? deriveFields(schema)
+            : TableTarget.matchFields(schema.names(), target.schema()),
         target.requiredIds());
   }
 
