@@ -35,6 +35,8 @@ In seeds 0 to 2,099, 1,560 jobs committed, 496 aborted (at least 164 through an 
 The build runs 60 seeds. The longer run found that the slower of two concurrent clean-ups failed. Reading that code again showed that an incomplete listing could have made
 a directory of committed files look empty, so the clean-up now decides by names alone.
 
+All but the last row, and the longer run, predate the repeated request as a fault, which changed what each seed does.
+
 | Removed | First failing seed |
 |---|---|
 | The validation of overwrites | 9 |
@@ -42,7 +44,7 @@ a directory of committed files look empty, so the clean-up now decides by names 
 | The empty snapshot of an abort | 12 |
 | The check of `_prepared` | 12 |
 | The abort's `_decision` | 16 |
-| The refusal to delete in `StoreFileIO` | None below 169. Only a creation lets the library see a failure |
+| The refusal to delete in `StoreFileIO` | 15. Only a creation lets the library see a failure, and it cleans up only after a conflict, not after SQLite's duplicate key. The simulation missed this until a request could be applied and then answered with a conflict |
 
 In a separate run on HDFS, a leader was killed while its commit waited for a locked catalog. The successor appended once. After jobs on S3, the executors and the worker had loaded none of Iceberg's classes.
 

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.millrace.table.manifest.ListingScope;
-import dev.millrace.table.predicate.RowPredicate;
 import dev.millrace.table.commit.OutputCommit;
 import dev.millrace.table.commit.OutputPermissions;
 import dev.millrace.table.layout.StagingLayout;
 import dev.millrace.table.listing.InputLister;
+import dev.millrace.table.manifest.ListingScope;
+import dev.millrace.table.predicate.RowPredicate;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -226,7 +226,14 @@ abstract class StorageContract {
     for (String input : List.of("logs/{06,07}", "logs/0{6,7}/*.{csv,tsv}", "*/{06,07}*")) {
       assertThatThrownBy(() -> pinNames(root.resolve(input)))
           .hasMessageFindingMatch("alternative \\S*/07");
-      assertThat(InputLister.pinInputs(storage, List.of(root.resolve(input)), true, RowPredicate.TRUE, new ListingScope()).files())
+      assertThat(
+              InputLister.pinInputs(
+                      storage,
+                      List.of(root.resolve(input)),
+                      true,
+                      RowPredicate.TRUE,
+                      new ListingScope())
+                  .files())
           .hasSize(1);
     }
     assertThat(pinNames(root.resolve("logs/06/*.{csv,tsv}"))).containsExactly("logs/06/a.tsv");

@@ -68,6 +68,14 @@ class IcebergIT {
       assertThat(runJob(job, token, output, append).requireSuccess().stderr())
           .contains("Reattached");
 
+      Path other = Files.createDirectory(directory.resolve("other")).resolve("Copy.java");
+      Files.writeString(other, COPY_JOB.replace("long cost", "double cost"));
+      CommandResult refused =
+          runJob(other, job.subList(1, job.size()), token, output, "--append", "--input", days);
+      assertThat(refused.exitCode()).isEqualTo(2);
+      assertThat(refused.stderr())
+          .contains("writes cost as double, but the table has the type long");
+
       String predicate = "--overwrite-where=dt BETWEEN '2027-01-05' AND '2027-01-06'";
       runJob(job, token, output, predicate, "--input", writeRows("2027-01-05,c,16"))
           .requireSuccess();

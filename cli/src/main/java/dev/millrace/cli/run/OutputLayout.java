@@ -23,7 +23,6 @@ import dev.millrace.runtime.python.PythonProgram;
 import dev.millrace.storage.FileSystem;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
-import dev.millrace.storage.TableField;
 import dev.millrace.storage.file.FileStorage;
 import dev.millrace.storage.routing.RoutingStorage;
 import dev.millrace.table.catalog.TableTarget;
@@ -55,12 +54,13 @@ final class OutputLayout {
   private final List<String> pathPartitions = new ArrayList<>();
 
   private final String tableName;
+  private final boolean writesTable;
 
   /** The names that the published rows may have, once checkRows has run; empty if unknown. */
   private final Set<String> columnNames = new HashSet<>();
 
-  /** The published rows' columns, once checkRows has run; empty if unknown. */
-  private List<TableField> tableColumns = List.of();
+  /** The possible lines of {@link TableTarget#COLUMNS_SETTING}, once checkRows has run. */
+  private final Set<List<String>> tableColumns = new HashSet<>();
 
   private OutputLayout(JobDefinition job) {
     this.job = job;
@@ -79,6 +79,7 @@ final class OutputLayout {
       pathPartitions.addFirst(path.getName());
     }
     tableName = path.getName();
+    writesTable = TableUri.isTable(requireNonNullElse(job.outputUri(), "/"));
   }
 
   /** Returns {@code job}, with the settings of a backfill if its output is a partition. */
@@ -93,20 +94,15 @@ final class OutputLayout {
               || StoragePath.parse(requireNonNullElse(job.outputUri(), "/")).isLocal())) {
         layout.checkTableFormat();
       }
-      return layout.writesTable()
-          ? prepared.withSettings(
-              new JobSettings(prepared.program().settings())
-                  .withValue(
-                      TableTarget.COLUMNS_SETTING, TableTarget.formatColumns(layout.tableColumns))
-                  .values())
-          : prepared;
+      Map<String, String> values = new TreeMap<>(prepared.program().settings());
+      if (layout.writesTable && layout.tableColumns.size() == 1) {
+        values.put(
+            TableTarget.COLUMNS_SETTING, String.join("\n", layout.tableColumns.iterator().next()));
+      }
+      return prepared.withSettings(values);
     } catch (IllegalArgumentException e) {
       throw new CommandException(ExitCode.USAGE, e.getMessage(), e);
     }
-  }
-
-  private boolean writesTable() {
-    return TableUri.isTable(requireNonNullElse(job.outputUri(), "/"));
   }
 
   private JobDefinition addBackfill() {
@@ -166,10 +162,7 @@ final class OutputLayout {
   }
 
   private void checkRows(Optional<PipelineGraph> graph) throws IOException {
-    if (graph.isEmpty()
-        && partitionColumns.isEmpty()
-        && pathPartitions.isEmpty()
-        && !writesTable()) {
+    if (graph.isEmpty() && partitionColumns.isEmpty() && pathPartitions.isEmpty() && !writesTable) {
       return;
     }
     if (graph.isPresent() || settings.getJobClassName().isPresent()) {
@@ -186,17 +179,14 @@ final class OutputLayout {
     Optional<TableSchema> declared = OutputOptions.fromSettings(settings).findDeclaredSchema();
     List<String> names =
         declared.map(TableSchema::names).orElse(PythonProgram.listOutputColumnNames(settings));
-    tableColumns = declared.map(TableBinding::deriveFields).orElse(listUntypedFields(names));
+    tableColumns.add(
+        declared
+            .map(schema -> TableBinding.describeColumns(schema, true))
+            .orElse(names.stream().map(":"::concat).toList()));
     if (!names.isEmpty()) {
       checkPartitionColumns(List.of(names));
       checkNoPathColumn(names);
     }
-  }
-
-  private static List<TableField> listUntypedFields(List<String> names) {
-    return names.stream()
-        .map(name -> new TableField(0, name, "", null, List.of(), List.of()))
-        .toList();
   }
 
   /** A single job is one stage without a name. */
@@ -240,12 +230,9 @@ final class OutputLayout {
         List<TableSchema> schemas =
             declared.map(List::of).orElseGet(() -> rows.listPossibleSchemas(hasReducers));
         List<List<String>> possibleColumns = schemas.stream().map(TableSchema::names).toList();
-        if (writesTable()
-            && schemas.stream().map(TableBinding::deriveFields).distinct().count() == 1) {
-          tableColumns =
-              declared.isPresent() || rows.hasExactTypes()
-                  ? TableBinding.deriveFields(schemas.getFirst())
-                  : listUntypedFields(possibleColumns.getFirst());
+        for (TableSchema schema : writesTable ? schemas : List.<TableSchema>of()) {
+          tableColumns.add(
+              TableBinding.describeColumns(schema, declared.isPresent() || rows.hasExactTypes()));
         }
         checkPartitionColumns(possibleColumns);
         if (stage.name().isEmpty() || stage.name().equals(tableName)) {

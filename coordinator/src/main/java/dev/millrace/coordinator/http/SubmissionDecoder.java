@@ -41,7 +41,7 @@ final class SubmissionDecoder {
               "input\\.([\\w-]+\\.)?(format|encoding|delimiter|quoting|header-line|repeated-header|decimal-separator|where)",
               "output\\.(format|header|compression|partition-by|backfill|columns(\\..+)?|allow-schema-change)",
               "partition\\.boundaries",
-              "output\\.(mode|overwrite-where)",
+              "output\\.(mode|overwrite-where|table-columns)",
               "catalog\\..+",
               "aggregates",
               "bad-records\\.exceptions",

@@ -2,7 +2,6 @@ package dev.millrace.table.catalog;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.millrace.protocol.log.JobPlan;
-import dev.millrace.protocol.message.FieldDefinition;
 import dev.millrace.protocol.message.TargetDefinition;
 import dev.millrace.storage.TableField;
 import dev.millrace.table.predicate.ColumnPath;
@@ -27,7 +26,7 @@ public record TableTarget(
   /** It is added only for the tasks. */
   private static final String SETTING = "output.table";
 
-  /** The job's columns, as far as its client knows them. An empty type is unknown. */
+  /** A line {@code TYPE:NAME} for each column of the job, if known. The type may be empty. */
   public static final String COLUMNS_SETTING = "output.table-columns";
 
   /** {@code transform} is spelled as in the specification, such as {@code bucket[16]}. */
@@ -39,26 +38,13 @@ public record TableTarget(
         Base64.getEncoder().encodeToString(plan.getTableOutput().getTarget().toByteArray()));
   }
 
-  public static String formatColumns(List<TableField> columns) {
-    return Base64.getEncoder()
-        .encodeToString(TableMessages.toParent(columns).build().toByteArray());
-  }
-
   /** Throws IllegalArgumentException if the job's known columns do not fit {@code fields}. */
-  public static void checkColumns(Map<String, String> settings, List<TableField> fields)
-      throws InvalidProtocolBufferException {
-    byte[] columns = Base64.getDecoder().decode(settings.getOrDefault(COLUMNS_SETTING, ""));
-    checkMembers(TableMessages.toFields(FieldDefinition.parseFrom(columns)), fields);
-  }
-
-  private static void checkMembers(List<TableField> columns, List<TableField> fields) {
-    if (!columns.isEmpty()) {
-      var matches = matchFields(columns.stream().map(TableField::name).toList(), fields).iterator();
-      for (TableField column : columns) {
-        TableField field = matches.next();
-        checkType(column.type(), field);
-        checkMembers(column.children(), field.children());
-      }
+  public static void checkColumns(Map<String, String> settings, List<TableField> fields) {
+    List<String> lines = settings.getOrDefault(COLUMNS_SETTING, "").lines().toList();
+    List<String> names = lines.stream().map(line -> line.replaceFirst(".*?:", "")).toList();
+    List<TableField> matches = names.isEmpty() ? List.of() : matchFields(names, fields);
+    for (int index = 0; index < matches.size(); index++) {
+      checkType(lines.get(index).replaceFirst(":.*", ""), matches.get(index));
     }
   }
 

@@ -264,12 +264,15 @@ public final class TableFormats {
             } catch (DisabledMountException _) {
               // The input was listed, so this ancestor is above its mount point.
             } catch (StorageException e) {
-              if (!e.isPermissionDenied()) {
+              boolean isUnreadable =
+                  candidate.marker().equals(ICEBERG) || (path.isS3() && e.isPermissionDenied());
+              if (e instanceof TableException
+                  || e instanceof StorageUnavailableException
+                  || !isUnreadable) {
                 throw e;
               }
               // A policy often grants one prefix, and denies all of its ancestors.
-              if (likelyRoots.contains(candidate.root())
-                  || (!path.isS3() && !candidate.marker().equals(ICEBERG))) {
+              if (likelyRoots.contains(candidate.root())) {
                 throw StorageException.createPermissionError(
                     "%s may be a table of %s, whose metadata says which files are current; allow listing %s: %s"
                         .formatted(

@@ -12,7 +12,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.message.JobRequest;
-import dev.millrace.storage.TableField;
 import dev.millrace.table.StorageResult;
 import dev.millrace.table.StorageResult.Difference;
 import dev.millrace.table.catalog.TableTarget;
@@ -72,13 +71,10 @@ class IcebergCommitterTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"date, '', but the table has [day]", "DAY, string, but the table has the type int"})
-  void refusesOtherColumnsAtSubmission(String name, String type, String expectedMessage) {
+  @CsvSource({":date, but the table has [day]", "string:DAY, but the table has the type int"})
+  void refusesOtherColumnsAtSubmission(String columns, String expectedMessage) {
     JobRequest.Builder request = createRequest("new", APPEND, "");
-    var column = new TableField(0, name, type, null, List.of(), List.of());
-    request
-        .getProgramBuilder()
-        .putSettings(TableTarget.COLUMNS_SETTING, TableTarget.formatColumns(List.of(column)));
+    request.getProgramBuilder().putSettings(TableTarget.COLUMNS_SETTING, columns);
 
     assertThatThrownBy(() -> lake.committer.planOutput(request.build(), false))
         .hasMessageContaining(expectedMessage);

@@ -20,17 +20,19 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public record TableBinding(List<TableField> columns, Set<Integer> requiredIds) {
   public static TableBinding bindColumns(TableSchema schema, TableTarget target) {
+    List<DataType> types = schema.columns().stream().map(column -> column.type()).toList();
     return new TableBinding(
         target.schema().isEmpty()
-            ? deriveFields(schema)
+            ? deriveFields(schema.names(), types, new AtomicInteger(1))
             : TableTarget.matchFields(schema.names(), target.schema()),
         target.requiredIds());
   }
 
-  /** Returns the fields of a new table with the columns of {@code schema}. */
-  public static List<TableField> deriveFields(TableSchema schema) {
-    List<DataType> types = schema.columns().stream().map(column -> column.type()).toList();
-    return deriveFields(schema.names(), types, new AtomicInteger(1));
+  /** Returns the lines of {@link TableTarget#COLUMNS_SETTING}. */
+  public static List<String> describeColumns(TableSchema schema, boolean hasExactTypes) {
+    return bindColumns(schema, new TableTarget(List.of(), Set.of(), List.of())).columns.stream()
+        .map(field -> (hasExactTypes ? field.type() : "") + ":" + field.name())
+        .toList();
   }
 
   /** Returns the type as which values of {@code type}, in their encoding, are written. */
