@@ -28,10 +28,14 @@ Each worker lives a third of the healthy time. Replacements start cold, on the s
 | Run | Healthy | With notice | Without |
 |---|---|---|---|
 | 1 | 61.7 s | 67.4 s (1.09x) | 69.2 s (1.12x) |
+| 2 | 53.6 s | 63.2 s (1.18x) | 59.1 s (1.10x) |
+| 3 | 55.0 s | 66.2 s (1.20x) | 58.1 s (1.06x) |
 
-No scheduling change was needed. Without notice, no finished map ran again, because these outputs are cheap to replicate beside their computing time.
+A run with three times the computing gave 0.85x with notice, so the noise of this machine is at least 15%. A shuffle that is expensive beside its computing was not measured.
+
+No scheduling change was needed. Without notice, 0 to 5 finished maps ran again, because these outputs are cheap to replicate beside their computing time.
 What remains is a new worker's first task (2 to 4 s against 1 s), and the rule that it joins a stage only while 5 s of it are queued.
-With notice, a worker keeps reducing its group for up to 25 s. Here that only divides the same processors; on separate machines it adds capacity.
+With notice, a worker keeps reducing its group for up to 25 s. Here that only divides the same processors, which may be why a notice was no faster; on separate machines it adds capacity.
 
 ## Eviction
 
@@ -48,5 +52,5 @@ What is lost: if storage refuses the files too, two jobs that fit only in turn n
 ## Simulation
 
 Half of the lasting-fault simulation's replacements now have a notice of 10 ms to 10 s, and a fifth of its workers evict. Of 1,000 seeds one failed, for an older cause:
-the log holds only the number of workers, a worker joined across a failover, and so the absence of the only large one went unseen. The log now also holds the largest task memory.
+the log holds only the number of workers, a worker joined across a failover, and so the absence of the only large one went unseen. The log now also holds the largest task memory, and all 1,000 pass.
 The same can still hide the only host that is not broken.
