@@ -42,3 +42,15 @@ slot back as its fair share, and simulation seed 877 found a scheduling pass tha
 | Slots busy under backlog | 99.8% | 99.8% | 99.8% |
 | Billing, worst of three | 1.04x | 0.99x | 1.05x |
 | Small jobs: p99, and worst | 2.18x, 2.50x | 1.52x, 1.61x | 1.98x, 2.66x |
+
+## Thousands of queued jobs
+
+Every sweep visited every job, so 3,000 queued jobs saturated the event loop, and each request waited behind sweeps. The part that visits jobs now runs at most once in 0.5 ms for each job,
+so a job behind eight that cannot use a slot may wait 1.5 s for it. Backups and replication keep their interval. One run each on four cores, with one slot held by a higher priority:
+
+| Jobs are swept | Seconds to submit each thousand | Idle CPU | Seconds to cancel 100 | `cluster stop --delete` of 2,900 |
+|---|---|---|---|---|
+| Every time | 14.7, 18.4, 43.6 | 0.9 cores | 30.3 | 2,707 were left after 30 s |
+| **At 2,000 a second** | 15.7, 11.9, 10.5 | 0.2 cores | 2.2 | 27.6 s |
+
+A submission still compares its output with every active job's. That was a quarter of the coordinator's CPU in the third thousand, outside the event loop.

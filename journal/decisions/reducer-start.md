@@ -26,3 +26,9 @@ are the only probe of slow links, so slow sources are found, and their maps reru
 wave instead of after it.
 
 The cost is slots that wait. They are capped at 90% of the cluster, and yield to any job after 15 s.
+
+## Heavy partitions before the last maps
+
+On 498 machines a heavy partition has 330 MB, which its link needs over 3 s for. A prototype gave it a map's slot once the queued maps would start sooner than it could be fetched,
+on up to a tenth of the slots. In the model (50 workers of two slots, 1,000 x 200 tasks, three such partitions, 12 seeds) the job took 15.0 s on average and 16.9 s at worst, against 17.2 and 18.7 s.
+It is not part of the scheduler, and has not run with real processes.

@@ -63,6 +63,8 @@ public final class Scheduler {
   /** A sweep visits every job, and may visit every attempt, so it is rarer in a large cluster. */
   private static final double HEARTBEATS_PER_SWEEP = 0.3;
 
+  private static final int SWEPT_JOBS_PER_MILLI = 2;
+
   /** A takeover starts each wait for an absent or failing worker again, so a term outlasts both. */
   private static final long MIN_TERM_MILLIS = 300_000;
 
@@ -91,6 +93,7 @@ public final class Scheduler {
   private final EndEstimator ends;
   private final JobExplainer explainer;
   private long lastSweepMillis;
+  private long nextJobSweepMillis;
   private boolean hasNewWorkers;
   private boolean isPassDue;
   private boolean isExhaustivePassDue;
@@ -236,7 +239,6 @@ public final class Scheduler {
     if (clock.getActiveMillis() - lastSweepMillis
         >= HEARTBEATS_PER_SWEEP * liveness.getHeartbeatIntervalMillis()) {
       lastSweepMillis = clock.getActiveMillis();
-      isExhaustivePassDue = true;
       runSweep();
     }
   }
@@ -368,9 +370,14 @@ public final class Scheduler {
         .filter(Worker::hasAnnouncedDeparture)
         .forEach(membership::checkDeparture);
     slowSources.checkSources();
-    diskSpace.checkJobs();
     queue.refreshTimedRanks();
     ends.sampleSharesIfDue();
+    if (lastSweepMillis < nextJobSweepMillis) {
+      return;
+    }
+    nextJobSweepMillis = lastSweepMillis + graph.listJobs().size() / SWEPT_JOBS_PER_MILLI;
+    isExhaustivePassDue = true;
+    diskSpace.checkJobs();
     for (Job job : graph.listJobs()) {
       job.runIsolated(() -> fetchFailures.updateGroup(job));
       job.runIsolated(() -> unusableWorkers.checkPathsShared(job));
