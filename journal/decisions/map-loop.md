@@ -78,3 +78,5 @@ It did not measurably speed up loops that cannot be vectorized.
 - **One lane for a decimal.** Rows would shrink by a quarter, but `DECIMAL(38,18)` needs the second lane, so there would be two layouts.
 - **Rewriting `BigDecimal.multiply` and `LocalDate.ofInstant`.** The product (40 bytes) and an `Optional` (16) are still allocated, because each may be a cached constant. The date takes 22 ns, and its epoch day 7.
 - **Reusing the reader's buffers between tasks.** They are 22 bytes an event.
+- **JSON lines in one pass.** One profiled run on four cores of a busy machine, 6 million events: 14.7 CPU s for a first job and 9.1 repeated, against DuckDB's 8.2. Of the repeated job, `JsonParser` takes 23%,
+  matching names to columns 14%, and indexing lines and quotes 12%. Comparing the bytes between values with those of the previous line could replace much of the first two, but the first job also spends 26% in the compilers.

@@ -12,9 +12,6 @@ public final class ByteArrays {
   public static final int CACHE_LINE_BYTES = 64;
   public static final int MAX_MASKED_BYTES = 32;
 
-  /** The most bytes that {@link #copyPadded} overwrites after the target range. */
-  public static final int MAX_OVERRUN_BYTES = 16;
-
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle LONGS =
