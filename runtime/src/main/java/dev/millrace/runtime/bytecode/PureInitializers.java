@@ -61,11 +61,14 @@ final class PureInitializers {
     return hasPureInitializer(model)
         && Stream.concat(model.superclass().stream(), model.interfaces().stream())
             .map(ClassEntry::asInternalName)
-            .allMatch(
-                name ->
-                    classes.apply(name) instanceof ClassModel supertype
-                        ? hasPureHierarchy(supertype)
-                        : !ImmutableTypes.isImmutableJdkClass(name));
+            .allMatch(this::isPureSupertype);
+  }
+
+  private boolean isPureSupertype(String internalName) {
+    ClassModel supertype = classes.apply(internalName);
+    return supertype == null
+        ? !ImmutableTypes.isImmutableJdkClass(internalName)
+        : hasPureHierarchy(supertype);
   }
 
   private boolean isPure(ClassModel initialized, MethodModel method, Set<String> visitedMethods) {
