@@ -119,6 +119,8 @@ class IsolationIT {
             List.of("--reuid", coordinatorAccount, "--regid", coordinatorAccount, "--clear-groups"),
             List.of("--inh-caps", ambient, "--ambient-caps", ambient));
     startNode("worker", "--bounding-set", readCapabilities("worker", "CapabilityBoundingSet"));
+    // The nodes have no start-up cache, so their start can outlast the timeout of one command.
+    Polling.waitUntil("the coordinator leads", () -> runAs("admin", "workers").exitCode() == 0);
     for (String user : List.of(ana, bob)) {
       issueToken(user);
       Path home = Files.createDirectory(directory.resolve(user));

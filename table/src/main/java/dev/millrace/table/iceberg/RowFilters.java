@@ -5,6 +5,7 @@ import dev.millrace.table.predicate.Literal;
 import dev.millrace.table.predicate.RowPredicate;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import org.apache.iceberg.DataFile;
@@ -97,7 +98,8 @@ record RowFilters(Schema schema, boolean isExact) {
   /** Floating-point columns have none, because Iceberg orders NaN and the zeros differently. */
   private static Object convertLiteral(Literal literal, Type type) {
     Optional<BigDecimal> number = literal.findNumber();
-    Optional<Instant> instant = literal.findInstant().filter(time -> time.getNano() % 1000 == 0);
+    Optional<Instant> instant =
+        literal.findInstant().filter(time -> time.equals(time.truncatedTo(ChronoUnit.MICROS)));
     Optional<?> converted =
         switch (type.typeId()) {
           case INTEGER -> number.map(BigDecimal::intValueExact);
