@@ -50,10 +50,11 @@ class CommitSimulationTest {
   @Test
   void commitsExactlyOneSnapshotOrNone(
       @TempDir(factory = MemoryDirectoryFactory.class) Path directory) throws Exception {
+    List<WriteMode> modes = List.of(WriteMode.values());
     for (int seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
       var random = new Random(seed * 0x9E3779B97F4A7C15L);
       // Any 30 consecutive seeds pair each mode with each fault of its first commit request.
-      WriteMode mode = WriteMode.values()[seed % WriteMode.values().length];
+      WriteMode mode = modes.get(seed % modes.size());
       try (var lake = new TestLake(directory.resolve("seed-" + seed));
           var scheduler = new FaultScheduler(random, lake.databaseUri, counts, seed % 6)) {
         new Run(random, lake, scheduler, mode).runAndCheck();
