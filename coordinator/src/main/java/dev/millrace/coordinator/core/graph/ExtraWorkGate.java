@@ -44,6 +44,8 @@ public final class ExtraWorkGate {
   /** Exceeds the pauses of a healthy machine. */
   private static final long MAX_PAUSE_MILLIS = 3_000;
 
+  private static final double LINK_BYTES_PER_MILLI = 100_000;
+
   /** What the jobs of one priority and above use. Lower priorities count as idle capacity. */
   private static final class Load {
     private int heldSlotCount;
@@ -171,38 +173,39 @@ public final class ExtraWorkGate {
     }
     Load load = getLoad(task.getJob());
     // A map that is certainly needed precedes its job's reducers, which have to wait for it anyway.
-    boolean isCertain =
-        stage.feedsReducers()
-            && replaced.isSuspect()
-            && (!replaced.isSilent()
-                || clock.getActiveMillis() - replaced.getLastHeardMillis() >= MAX_PAUSE_MILLIS);
-    if (!ignoresLoad && isSaturated(load, replaced, isCertain)) {
+    boolean isDown = isPresumedDown(replaced, task.getJob());
+    boolean isCertain = stage.feedsReducers() && replaced.isSuspect() && !replaced.isSilent();
+    if (!ignoresLoad && !isDown && isSaturated(load, replaced, isCertain)) {
       return refuseWork(task, RefusalReason.IO_SATURATED);
     }
     int neededSlotCount = load.heldSlotCount + (stage.isMap() ? stage.getPending().size() : 0);
     if (!ignoresLoad
         && neededSlotCount >= cluster.getHealthySlotCount()
         && (load.hasOtherRunnableJob(task.getJob())
-            || !mayPrecedeReducers(stage, replaced, isCertain))) {
+            || !(isDown || mayPrecedeReducers(stage, replaced, isCertain)))) {
       return refuseWork(task, RefusalReason.SLOTS_BUSY);
     }
     admissionMillis.put(task, clock.getActiveMillis());
     return true;
   }
 
-  /**
-   * A reducer that waits for maps leaves its slot idle. A pause must outlast what it has fetched.
-   */
+  /** A silence must outlast the fetches that preempted reducers would have to repeat. */
+  private boolean isPresumedDown(Worker worker, Job job) {
+    double shuffleBytes = (double) job.getLedger().getStoredShuffleBytes();
+    double fetchMillis = shuffleBytes / cluster.getWorkerCount() / LINK_BYTES_PER_MILLI;
+    return worker.isSilent()
+        && clock.getActiveMillis() - worker.getLastHeardMillis()
+            >= Math.min(fetchMillis, MAX_PAUSE_MILLIS);
+  }
+
+  /** A reducer that waits for maps leaves its slot idle. */
   private boolean mayPrecedeReducers(Stage stage, Worker replaced, boolean isCertain) {
     if (!stage.isMap() || stage.getJob().getFetchingReducers().isEmpty()) {
       return isCertain;
     }
     ProgressMeter youngest = stage.getJob().getFetchingReducers().getLast().getProgress();
     return !cluster.areDisksSaturated()
-        && (isCertain
-            || (youngest.isWaitingForTasks()
-                && (!replaced.isSilent()
-                    || youngest.getStepMillis(replaced.getLastHeardMillis()) < 0)));
+        && (isCertain || (youngest.isWaitingForTasks() && !replaced.isSilent()));
   }
 
   /** The kernels show that disks are saturated, and the attempts by whom. */

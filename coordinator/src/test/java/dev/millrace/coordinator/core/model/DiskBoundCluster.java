@@ -60,7 +60,7 @@ public final class DiskBoundCluster {
   }
 
   /** Returns a rollup with 80 maps and 8 reducers for each host. */
-  ModelJob createScaledRollup(String id) {
+  public ModelJob createScaledRollup(String id) {
     ModelJob job = createJob(id, 80 * cluster.workers.size(), 1, 8 * cluster.workers.size());
     job.mapCpuMillis = 470;
     job.segmentBytes = 250_000 / job.reducerCount;

@@ -58,6 +58,9 @@ public final class ModelJob {
 
   public boolean readerLeavesSlowReplicas = true;
 
+  /** Whether the DataNode on the host of a paused worker is paused too. */
+  public boolean pausesDataNodes = true;
+
   /** Unless this is set, a task shows no progress until it ends, as with one long record. */
   public boolean reportsProgress = true;
 

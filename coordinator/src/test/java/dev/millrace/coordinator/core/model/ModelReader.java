@@ -65,7 +65,7 @@ final class ModelReader {
       }
       sourceMillis += stepMillis;
       double byteCount =
-          source.paused
+          source.paused && job.pausesDataNodes
               ? 0
               : source.serveBlock(blockId, blockOffset, blockBytes - blockOffset, worker);
       worker.addTransfer(TransferKind.BLOCK_READ, source, byteCount, stepMillis);
@@ -92,7 +92,7 @@ final class ModelReader {
   }
 
   private boolean isSlow(ModelWorker replica) {
-    return replica.paused
+    return (replica.paused && job.pausesDataNodes)
         || (replica.diskSlowdown > 1 && cluster.hasDiskLimit())
         || (replica.linkSlowdown > 1 && !isLocal(replica));
   }

@@ -12,6 +12,7 @@ final class ModelWriter {
 
   private final ModelCluster cluster;
   private final ModelWorker worker;
+  private final ModelJob job;
   private final double fileBytes;
   private final List<ModelWorker> replicas = new ArrayList<>();
   private double writtenBytes;
@@ -20,6 +21,7 @@ final class ModelWriter {
   ModelWriter(ModelCluster cluster, ModelWorker worker, ModelJob job, List<String> replicaHosts) {
     this.cluster = cluster;
     this.worker = worker;
+    this.job = job;
     fileBytes = (double) job.outputBytes;
     replicaHosts.forEach(host -> replicas.add(cluster.getStorageWorker(host)));
   }
@@ -40,15 +42,19 @@ final class ModelWriter {
       delayedMillis = 0;
       cluster.writeTimeoutCount++;
     }
-    double byteCount = replicas.stream().anyMatch(node -> node.paused) ? 0 : transferBytes();
+    double byteCount = replicas.stream().anyMatch(this::isPaused) ? 0 : transferBytes();
     replicas.forEach(
         node -> worker.addTransfer(TransferKind.BLOCK_WRITE, node, byteCount, stepMillis));
     writtenBytes += byteCount;
     return Math.min(1, writtenBytes / fileBytes);
   }
 
+  private boolean isPaused(ModelWorker node) {
+    return node.paused && job.pausesDataNodes;
+  }
+
   private boolean isFaulty(ModelWorker node) {
-    return node.paused
+    return isPaused(node)
         || node.diskSlowdown > 1
         || (!node.equals(worker) && node.linkSlowdown * node.inboundSlowdown > 1);
   }
