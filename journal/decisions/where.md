@@ -11,7 +11,7 @@
 | An invalid value | Fail at once, or make the row a bad record | Neither: `a = 1 AND b = 2` with another `a` is pruned in one file and evaluated in the next, so an operand that decides the result hides an error in the others, in any order |
 | The type of untyped text | Infer it from the first rows | Rejected, because an analysis would choose between results. The literal decides, and then the job's declaration. If a quoted number orders a value otherwise as text, the row is a bad record. The planner keeps a directory that matches in either reading |
 | A stored column that a directory also names | The stored value decides, which opens every pruned file. The directory supplies the job's value too, as in DuckDB, which changes released results | The directory decides the predicate, pruned or not. The job gets the stored value, and fails if it reads one that the predicate excludes: otherwise `--overwrite=partitions` could replace another day by its late rows. At first any contradiction in an opened file failed the job, so pruning chose between a result and a failure |
-| Every file is pruned | Check in the client, which HTTP bypasses and which may not see S3. Check in the coordinator, which has no readers | The last closed file stays in the plan. Its task selects no row, checks the columns, and ignores a corrupt file |
+| Every file is pruned | Check in the client, which HTTP bypasses and which may not see S3. Check in the coordinator, which has no readers | The last closed file of 64 KiB or more, or else the largest, stays in the plan: the very last one had no rows in the first trial, and so checked nothing. Its task selects no row, checks the columns, and ignores a corrupt file |
 | Where files are pruned | In the split planner, or in the listing | In the listing, so that today's open files do not refuse yesterday's bill and new partitions do not change a repeated job ID. Pruned directories are still listed, which gives the report its counts but costs time in a table of many years |
 
 The predicate's fields are bound apart from the job's. In one list, `campaign_id` in a predicate would take that column away from the job's `campaignId`, because an exact name wins.

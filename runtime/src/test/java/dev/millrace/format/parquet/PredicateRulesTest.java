@@ -103,6 +103,8 @@ class PredicateRulesTest {
     fixture.execute(
         "COPY (SELECT 1 AS row_id, 'x' AS name) TO '%s/a.%s'".formatted(partition, format));
 
+    fixture.execute("COPY (SELECT 1 AS row_id LIMIT 0) TO '%s/b.%s'".formatted(partition, format));
+
     assertThat(readRows("", "dt = '2027-01-06' AND name = 'x'")).isEmpty();
     fixture.tally.checkColumnsFound();
     assertThat(readRows("", "dt = '2027-01-06' AND nmae = 'x'")).isEmpty();

@@ -144,7 +144,7 @@ public record DirectoryScan(FileSystem storage, FileLister lister) implements Ta
               if (PinnedInput.computeDigest(listed)
                   .equals(plan.getPipeline().getInputDigestsMap().get(name))) {
                 inputs.put(
-                    name, listed); // The last file of a pruned input may be outside the union.
+                    name, listed); // The one file of a pruned input may be outside the union.
                 return;
               }
               if (!versions.containsAll(listVersions(listed.files().stream()))) {

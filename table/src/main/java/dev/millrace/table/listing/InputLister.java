@@ -18,6 +18,7 @@ import dev.millrace.table.manifest.ListingScope;
 import dev.millrace.table.predicate.PathPruner;
 import dev.millrace.table.predicate.RowPredicate;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +29,9 @@ import java.util.TreeSet;
 
 /** Expands the inputs of one job into a manifest, and applies the rules that refuse an input. */
 public final class InputLister {
+  /** A smaller file may have no rows, and then shows no columns. */
+  private static final long MAX_ROWLESS_FILE_BYTES = 64 << 10;
+
   private final StableListing listing;
   private final FileSystem storage;
 
@@ -109,6 +113,8 @@ public final class InputLister {
       kept =
           files.reversed().stream()
               .filter(file -> file.length() > 0 && !openPaths.contains(file.path()))
+              .sorted(
+                  Comparator.comparing(file -> -Math.min(file.length(), MAX_ROWLESS_FILE_BYTES)))
               .limit(1)
               .toList();
     }
