@@ -32,6 +32,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
@@ -162,6 +163,24 @@ class TaskLimitsTest {
       assertThat(writer.finish().length()).isEqualTo(Files.size(file)).isGreaterThan(3_000_000);
     }
     assertThat(memory.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void mapOutputReportsOnlyItsLargePartitions() {
+    var memory = new TaskMemory(16 << 20);
+    var scratch = new ScratchSpace(new TaskContext(0, 100, directory), Long.MAX_VALUE);
+    try (var codec = new SegmentCodec(SegmentEncoding.LOOPBACK);
+        var output = ScratchOutput.createFile(scratch, directory.resolve("output"), memory);
+        var writer = new MapOutputWriter(codec, output, memory, 0, 100)) {
+      var batch = new RecordBatch(100, 0);
+      for (int partition = 0; partition < 100; partition++) {
+        int length = partition % 90 == 9 ? 1_000 : 10;
+        batch.addRecord(new byte[8], 0, 8, new byte[length], 0, length);
+        batch.setLastPartition(partition);
+        batch.flushTo(writer);
+      }
+      assertThat(writer.finish().largePartitionBytes()).isEqualTo(Map.of(9, 1_008L, 99, 1_008L));
+    }
   }
 
   @Test

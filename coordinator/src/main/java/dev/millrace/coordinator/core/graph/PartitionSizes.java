@@ -14,9 +14,7 @@ public final class PartitionSizes {
   public static final Attachable.Key<PartitionSizes> KEY =
       new Attachable.Key<>(PartitionSizes::new);
 
-  /** What creating and syncing a partition's file adds to its input. */
-  private static final double FIXED_COST_BYTES = 1 << 20;
-
+  private static final double FILE_COST_BYTES = 1 << 20; // Of creating and syncing a part file.
   private static final int MIN_HEAVY_WEIGHT = 4;
 
   private final Map<Integer, Long> reportedBytes = new HashMap<>();
@@ -51,7 +49,7 @@ public final class PartitionSizes {
       return;
     }
     weighedSampleCount = sampleCount;
-    double fixedBytes = FIXED_COST_BYTES * sampleCount / reduces.getJob().getMaps().getTaskCount();
+    double fixedBytes = FILE_COST_BYTES * sampleCount / reduces.getJob().getMaps().getTaskCount();
     double unitBytes = fixedBytes + (double) Math.max(0, unreportedBytes) / reduces.getTaskCount();
     weights = new double[reduces.getTaskCount()];
     Arrays.setAll(weights, index -> 1 + (double) reportedBytes.getOrDefault(index, 0L) / unitBytes);
