@@ -14,6 +14,7 @@ import dev.millrace.storage.StoragePath;
 import dev.millrace.table.commit.OutputCommit;
 import dev.millrace.table.layout.BackfillSettings;
 import dev.millrace.table.manifest.InputManifest;
+import dev.millrace.table.pipeline.FoldSettings;
 import dev.millrace.table.pipeline.KeyCheckPartition;
 import dev.millrace.table.pipeline.PipelineGraph;
 import dev.millrace.table.pipeline.PipelineGraph.Source;
@@ -21,7 +22,6 @@ import dev.millrace.table.pipeline.StageLayout;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 
 /** Plans each stage of a pipeline as an ordinary job, and then a last one that only commits. */
 public final class PipelinePlanner {
@@ -73,8 +73,12 @@ public final class PipelinePlanner {
     PipelinePlan.Builder pipeline = plan.getPipeline().toBuilder().addFinishedStages(finished);
     Source result = Source.forStage(pipeline.getStageNames(index));
     if (graph.isRead(result, 0)) {
+      JobPlan tasks = planSource(scan.pinStageResult(locateResult(finished)));
+      int reducerCount =
+          FoldSettings.deriveReducerCount(
+              graph.stages().get(index), finished.getResultRecords(), tasks.getReducerCount());
       pipeline.putSources(
-          result.toString(), planSource(scan.pinStageResult(locateResult(finished))));
+          result.toString(), tasks.toBuilder().setReducerCount(reducerCount).build());
     }
     return planStage(plan, pipeline);
   }
@@ -96,7 +100,9 @@ public final class PipelinePlanner {
       return plan.setPipeline(pipeline).build();
     }
     PipelineGraph.Stage stage = graph.stages().get(index);
-    Map<String, String> settings = new TreeMap<>(stage.settings());
+    Integer requestedCount = request.hasReducerCount() ? request.getReducerCount() : null;
+    Map<String, String> settings =
+        FoldSettings.selectSettings(graph, stage, requestedCount, request.getMaxBadRecords());
     Map<StorageHost, Integer> hostIndexes = new LinkedHashMap<>();
     int derivedReducerCount = 1;
     for (Source source : stage.sources()) {
@@ -119,13 +125,11 @@ public final class PipelinePlanner {
     stage.sources().stream()
         .filter(source -> !graph.isRead(source, index + 1))
         .forEach(source -> pipeline.removeSources(source.toString()));
+    derivedReducerCount = FoldSettings.roundReducerCount(settings, derivedReducerCount);
     return plan.addAllStorageHosts(hostIndexes.keySet())
         .setReducerCount(
             KeyCheckPartition.countPartitions(
-                stage.chooseReducerCount(
-                    request.hasReducerCount() ? request.getReducerCount() : null,
-                    derivedReducerCount),
-                settings))
+                stage.chooseReducerCount(requestedCount, derivedReducerCount), settings))
         .setPipeline(
             pipeline.putAllStageSettings(
                 PipelineGraph.mergeSettings(request.getProgram().getSettingsMap(), settings)))

@@ -8,6 +8,7 @@ import dev.millrace.runtime.bytecode.ConfinementAnalysis;
 import dev.millrace.runtime.bytecode.JarClasses;
 import dev.millrace.runtime.bytecode.JobWarnings;
 import dev.millrace.runtime.bytecode.OwnClasses;
+import dev.millrace.runtime.bytecode.StateAnalysis;
 import dev.millrace.runtime.bytecode.TextComparisons;
 import dev.millrace.runtime.javajob.JobClass;
 import dev.millrace.runtime.javajob.JobClassLoader;
@@ -108,10 +109,12 @@ public final class JobCompiler {
     Map<String, String> settings;
     List<String> jobNames = List.of(className);
     boolean isMapOnly = false;
+    boolean isConfined = libraries.isEmpty() && ConfinementAnalysis.isConfined(jar);
     try (var loader = new JobClassLoader(classPath)) {
       Class<?> type = loader.loadClass(className);
       if (pipelineNames.contains(className)) {
-        PipelineGraph graph = PipelineBuilder.buildGraph(type.asSubclass(Pipeline.class));
+        boolean isPure = isConfined && new StateAnalysis(classes).isFreeOfStaticState();
+        PipelineGraph graph = PipelineBuilder.buildGraph(type.asSubclass(Pipeline.class), isPure);
         settings = graph.toSettings();
         jobNames =
             graph.stages().stream()
@@ -153,8 +156,7 @@ public final class JobCompiler {
         Files.readAllBytes(jar),
         className,
         isMapOnly,
-        new JobSettings(settings)
-            .withConfinement(libraries.isEmpty() && ConfinementAnalysis.isConfined(jar)),
+        new JobSettings(settings).withConfinement(isConfined),
         List.copyOf(warnings));
   }
 

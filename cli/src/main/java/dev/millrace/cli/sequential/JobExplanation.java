@@ -17,6 +17,7 @@ import dev.millrace.format.vector.Field;
 import dev.millrace.runtime.sequential.SequentialWriter.Tasks;
 import dev.millrace.storage.InputFile;
 import dev.millrace.table.manifest.InputManifest;
+import dev.millrace.table.pipeline.FoldSettings;
 import dev.millrace.table.pipeline.PipelineGraph;
 import dev.millrace.table.predicate.InputPredicates;
 import dev.millrace.table.predicate.RowPredicate;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -131,6 +133,17 @@ public record JobExplanation(List<Stage> stages) {
       Tasks tasks = job.planTasks(manifest.files());
       mapCount += tasks.splits().size();
       reducerCount = Math.max(reducerCount, tasks.reducerCount());
+    }
+    Optional<PipelineGraph> graph = PipelineGraph.fromSettings(job.settings.values());
+    if (graph.isPresent()) {
+      reducerCount =
+          FoldSettings.roundReducerCount(
+              FoldSettings.selectSettings(
+                  graph.get(),
+                  stage,
+                  job.definition.reducerCount(),
+                  job.definition.maxBadRecords()),
+              reducerCount);
     }
     boolean isKnown = readStages.isEmpty();
     readStages.addAll(stage.lookups());

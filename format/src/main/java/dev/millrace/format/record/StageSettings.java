@@ -95,7 +95,7 @@ public record StageSettings(JobSettings settings) {
     return settings.getValue(LOOKUP_TYPE_PREFIX + stageName);
   }
 
-  private StageSettings with(String key, String value) {
+  public StageSettings with(String key, String value) {
     return new StageSettings(settings.withValue(key, value));
   }
 }

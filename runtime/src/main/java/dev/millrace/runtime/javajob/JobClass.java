@@ -2,6 +2,7 @@ package dev.millrace.runtime.javajob;
 
 import dev.millrace.api.GroupBy;
 import dev.millrace.api.JoinMapper;
+import dev.millrace.api.Lifecycle;
 import dev.millrace.api.Line;
 import dev.millrace.api.MapOnlyJob;
 import dev.millrace.api.Mapper;
@@ -132,10 +133,29 @@ public record JobClass(
   }
 
   boolean hasFinishMap() {
+    return overridesDefault("finishMap", Mapper.class);
+  }
+
+  /**
+   * Returns false only if the job, in a jar without static state, can notice neither which records
+   * share a split nor which keys share a partition.
+   */
+  boolean mayObserveTasks() {
+    for (Class<?> type = getJavaClass(); type != null; type = type.getSuperclass()) {
+      if (Arrays.stream(type.getDeclaredFields())
+          .anyMatch(field -> !Modifier.isStatic(field.getModifiers()))) {
+        return true;
+      }
+    }
+    return hasFinishMap()
+        || overridesDefault("setUp", Lifecycle.class)
+        || overridesDefault("tearDown", Lifecycle.class)
+        || Partitioner.class.isAssignableFrom(getJavaClass());
+  }
+
+  private boolean overridesDefault(String name, Class<?> owner) {
     return Arrays.stream(getJavaClass().getMethods())
-        .anyMatch(
-            method ->
-                method.getName().equals("finishMap") && method.getDeclaringClass() != Mapper.class);
+        .anyMatch(method -> method.getName().equals(name) && method.getDeclaringClass() != owner);
   }
 
   boolean hasSecondarySort() {

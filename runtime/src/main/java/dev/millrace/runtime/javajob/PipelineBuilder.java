@@ -8,6 +8,7 @@ import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.format.record.StageSettings;
 import dev.millrace.runtime.codec.TypeResolver;
+import dev.millrace.table.pipeline.FoldSettings;
 import dev.millrace.table.pipeline.PipelineGraph;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
@@ -30,6 +31,11 @@ public final class PipelineBuilder implements Pipeline.Graph {
    * @throws IllegalArgumentException with a message for the user, if it is not a valid pipeline
    */
   public static PipelineGraph buildGraph(Class<? extends Pipeline> type) {
+    return buildGraph(type, false);
+  }
+
+  /** Also marks the folds, if {@code isPure}: the jar is confined and has no static state. */
+  public static PipelineGraph buildGraph(Class<? extends Pipeline> type, boolean isPure) {
     var builder = new PipelineBuilder();
     try {
       Constructor<? extends Pipeline> constructor = type.getDeclaredConstructor();
@@ -44,7 +50,7 @@ public final class PipelineBuilder implements Pipeline.Graph {
     }
     // In this order, because a stage's settings depend on how later stages read its result.
     List<PipelineGraph.Stage> built =
-        builder.stages.reversed().stream().map(StageBuilder::buildStage).toList();
+        builder.stages.reversed().stream().map(stage -> stage.buildStage(isPure)).toList();
     return new PipelineGraph(built.reversed());
   }
 
@@ -95,6 +101,7 @@ public final class PipelineBuilder implements Pipeline.Graph {
     private final Class<?> job;
     private final List<Pipeline.Source> sources;
     private final List<StageBuilder> lookups = new ArrayList<>();
+    private final List<StageBuilder> consumers = new ArrayList<>();
     private @Nullable Class<?> resultClass;
     private @Nullable Integer reducerCount;
     private boolean isPublished;
@@ -131,12 +138,15 @@ public final class PipelineBuilder implements Pipeline.Graph {
       return this;
     }
 
-    PipelineGraph.Stage buildStage() {
+    PipelineGraph.Stage buildStage(boolean isPure) {
       JobClass jobClass = inspectJob();
       var settings =
           new StageSettings(JobSettings.forJavaJob(job.getName())).withName(name, isPublished);
       if (keepsResult) {
         settings = settings.withResult(keepsKeys);
+      }
+      if (!isPublished && !keepsKeys && consumers.size() == 1) {
+        settings = consumers.getFirst().markFold(settings, jobClass, isPure);
       }
       if (resultClass != null) {
         resolveResultType();
@@ -169,6 +179,25 @@ public final class PipelineBuilder implements Pipeline.Graph {
           jobClass.addToSettings(settings.settings()).values());
     }
 
+    /** Adds what follows from this stage being the only consumer of {@code producer}. */
+    private StageSettings markFold(StageSettings settings, JobClass producer, boolean isPure) {
+      JobClass consumer = inspectJob();
+      if (consumer.aggregates().isEmpty() || sources.size() > 1 || !lookups.isEmpty()) {
+        return settings;
+      }
+      // This decides a number of output files, so it must not depend on the analysis.
+      settings = settings.with(FoldSettings.SIZED_BY_RECORDS, "true");
+      if (!isPure
+          || consumer.mayObserveTasks()
+          || consumer.hasSecondarySort()
+          || consumer.aggregates().getLaneCount() == 0) {
+        return settings;
+      }
+      return settings
+          .with(FoldSettings.CONSUMER_CLASS, job.getName())
+          .with(FoldSettings.HAS_FREE_PARTITIONS, Boolean.toString(!producer.mayObserveTasks()));
+    }
+
     private JobClass inspectJob() {
       if (JoinMapper.class.isAssignableFrom(job) && sources.size() == 1) {
         throw createError("is a JoinMapper, so add it with addJoin");
@@ -189,6 +218,7 @@ public final class PipelineBuilder implements Pipeline.Graph {
             "maps %s, but the result of stage %s is %s, or with its keys %s"
                 .formatted(actual, producer.name, expected, producer.describeRecords()));
       }
+      producer.consumers.add(this);
       producer.keepsResult = true;
       producer.keepsKeys |= readsKeys;
     }

@@ -15,6 +15,7 @@ import dev.millrace.table.commit.FileChecksum;
 import dev.millrace.table.commit.OutputListing;
 import dev.millrace.table.layout.BackfillSettings;
 import dev.millrace.table.manifest.InputSplit;
+import dev.millrace.table.pipeline.FoldSettings;
 import dev.millrace.table.pipeline.PipelineGraph;
 import dev.millrace.table.pipeline.PipelineGraph.Source;
 import dev.millrace.table.pipeline.PipelineGraph.Stage;
@@ -140,7 +141,13 @@ public final class SequentialPipeline {
     resultsByStage.put(stage.name(), result);
     Source source = Source.forStage(stage.name());
     if (graph.isRead(source, 0)) {
-      tasksBySource.put(source, environment.planTasks(result.pinFiles(storage).files()));
+      Tasks planned = environment.planTasks(result.pinFiles(storage).files());
+      tasksBySource.put(
+          source,
+          new Tasks(
+              planned.splits(),
+              FoldSettings.deriveReducerCount(
+                  stage, writer.countRecords(), planned.reducerCount())));
     }
     StoragePath rows = directory.resolve(StageLayout.ROW_DIRECTORY);
     if (storage.exists(rows)) {

@@ -140,6 +140,11 @@ public final class SequentialWriter {
                 file -> new FileChecksum(file.summary().lengthBytes(), file.summary().crc32c())));
   }
 
+  /** Returns the number of records in all finished files. */
+  long countRecords() {
+    return partFiles.stream().mapToLong(file -> file.summary().recordCount()).sum();
+  }
+
   /** Returns the digest of the parts, which must be as their tasks left them. */
   private String verifyParts() throws StorageException {
     OutputListing listing = OutputListing.listOutput(storage, directories.parts());

@@ -112,7 +112,12 @@ public final class ReduceTask implements TaskAttempt {
               ? input.copyPrefix(getTotals().recordCount())
               : null;
       timer.endPhase("merge");
-      definition.program().reduce(context, input, output.getSink());
+      ResultFold.runReduce(
+          definition,
+          resources,
+          context,
+          output.getSink(),
+          sink -> definition.program().reduce(context, input, sink));
       summary = input.createSummary(getTotals(), definition.program());
       if (prefix != null) {
         verifier.verifyReduce(prefix);

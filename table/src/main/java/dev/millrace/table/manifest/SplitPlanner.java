@@ -40,7 +40,12 @@ public final class SplitPlanner {
    * that is more: small jobs get parallelism without many small output files.
    */
   public static int computeDefaultReducerCount(List<InputFile> files) {
-    double bytes = (double) files.stream().mapToLong(SplitPlanner::estimateTextBytes).sum();
+    return computeReducerCount(
+        (double) files.stream().mapToLong(SplitPlanner::estimateTextBytes).sum());
+  }
+
+  /** Like {@link #computeDefaultReducerCount}, for an input of this size. */
+  public static int computeReducerCount(double bytes) {
     double count = Math.max(Math.sqrt(bytes / (32 << 20)), bytes / (1 << 30));
     return Math.clamp((long) Math.ceil(count), 1, MAX_DEFAULT_REDUCER_COUNT);
   }

@@ -8,6 +8,7 @@ import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.table.catalog.TableUri;
 import dev.millrace.table.pipeline.Confinement;
+import dev.millrace.table.pipeline.FoldSettings;
 import dev.millrace.table.pipeline.KeyCheckPartition;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -129,7 +130,10 @@ final class RequestValidator {
     List<String> derivedKeys =
         request.getProgram().getSettingsMap().keySet().stream()
             .filter(
-                key -> key.equals(Confinement.SETTING) || key.endsWith(KeyCheckPartition.SETTING))
+                key ->
+                    key.equals(Confinement.SETTING)
+                        || key.endsWith(KeyCheckPartition.SETTING)
+                        || FoldSettings.isFoldSetting(key))
             .toList();
     return removeSettings(request, derivedKeys).toBuilder()
         .clearName()
