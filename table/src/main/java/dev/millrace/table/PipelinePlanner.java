@@ -14,11 +14,11 @@ import dev.millrace.storage.StoragePath;
 import dev.millrace.table.commit.OutputCommit;
 import dev.millrace.table.layout.BackfillSettings;
 import dev.millrace.table.manifest.InputManifest;
-import dev.millrace.table.pipeline.FoldSettings;
 import dev.millrace.table.pipeline.KeyCheckPartition;
 import dev.millrace.table.pipeline.PipelineGraph;
 import dev.millrace.table.pipeline.PipelineGraph.Source;
 import dev.millrace.table.pipeline.StageLayout;
+import dev.millrace.table.pipeline.StageSizing;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -73,9 +73,15 @@ public final class PipelinePlanner {
     PipelinePlan.Builder pipeline = plan.getPipeline().toBuilder().addFinishedStages(finished);
     Source result = Source.forStage(pipeline.getStageNames(index));
     if (graph.isRead(result, 0)) {
-      JobPlan tasks = planSource(scan.pinStageResult(locateResult(finished)));
+      InputManifest files = scan.pinStageResult(locateResult(finished));
+      JobRequest.Builder options = request.toBuilder().clearReducerCount();
+      if (!request.hasSplitBytes()) {
+        options.setSplitBytes(
+            StageSizing.chooseSplitBytes(plan.getPipeline().getStageSettingsMap(), files.files()));
+      }
+      JobPlan tasks = JobPlanner.planTasks(options.build(), files).build();
       int reducerCount =
-          FoldSettings.deriveReducerCount(
+          StageSizing.deriveReducerCount(
               graph.stages().get(index), finished.getResultRecords(), tasks.getReducerCount());
       pipeline.putSources(
           result.toString(), tasks.toBuilder().setReducerCount(reducerCount).build());
@@ -102,7 +108,7 @@ public final class PipelinePlanner {
     PipelineGraph.Stage stage = graph.stages().get(index);
     Integer requestedCount = request.hasReducerCount() ? request.getReducerCount() : null;
     Map<String, String> settings =
-        FoldSettings.selectSettings(graph, stage, requestedCount, request.getMaxBadRecords());
+        StageSizing.selectSettings(graph, stage, requestedCount, request.getMaxBadRecords());
     Map<StorageHost, Integer> hostIndexes = new LinkedHashMap<>();
     int derivedReducerCount = 1;
     for (Source source : stage.sources()) {
@@ -125,7 +131,7 @@ public final class PipelinePlanner {
     stage.sources().stream()
         .filter(source -> !graph.isRead(source, index + 1))
         .forEach(source -> pipeline.removeSources(source.toString()));
-    derivedReducerCount = FoldSettings.roundReducerCount(settings, derivedReducerCount);
+    derivedReducerCount = StageSizing.roundReducerCount(settings, derivedReducerCount);
     return plan.addAllStorageHosts(hostIndexes.keySet())
         .setReducerCount(
             KeyCheckPartition.countPartitions(

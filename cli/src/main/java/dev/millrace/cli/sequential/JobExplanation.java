@@ -17,8 +17,8 @@ import dev.millrace.format.vector.Field;
 import dev.millrace.runtime.sequential.SequentialWriter.Tasks;
 import dev.millrace.storage.InputFile;
 import dev.millrace.table.manifest.InputManifest;
-import dev.millrace.table.pipeline.FoldSettings;
 import dev.millrace.table.pipeline.PipelineGraph;
+import dev.millrace.table.pipeline.StageSizing;
 import dev.millrace.table.predicate.InputPredicates;
 import dev.millrace.table.predicate.RowPredicate;
 import java.io.IOException;
@@ -137,8 +137,8 @@ public record JobExplanation(List<Stage> stages) {
     Optional<PipelineGraph> graph = PipelineGraph.fromSettings(job.settings.values());
     if (graph.isPresent()) {
       reducerCount =
-          FoldSettings.roundReducerCount(
-              FoldSettings.selectSettings(
+          StageSizing.roundReducerCount(
+              StageSizing.selectSettings(
                   graph.get(),
                   stage,
                   job.definition.reducerCount(),

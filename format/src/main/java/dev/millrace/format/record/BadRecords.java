@@ -48,7 +48,7 @@ public final class BadRecords {
 
   /** The command line recognizes this text in a failure, and adds a replay command. */
   public static String formatLocation(String path, long fileOffset) {
-    // An offset in a stage's hidden files would depend on whether they store rows or a fold.
+    // An offset in a stage's hidden files would depend on the number of its reducers.
     return "Bad record in " + path + (path.startsWith("stage:") ? "" : " at offset " + fileOffset);
   }
 

@@ -94,19 +94,14 @@ public final class ResultReader implements RangeSource<ResultBlock> {
         ByteBuffer.wrap(block).position(blockLength - ResultWriter.BLOCK_TRAILER_BYTES);
     int contentLength = trailer.getInt();
     int recordCount = trailer.getInt();
-    int flags = trailer.get();
-    if (flags == ResultWriter.ROW_COUNT_FLAG) {
-      return new ResultBlock(block, new int[1], 0, fileOffset, true, recordCount);
-    }
     if (recordOffsets.length <= 2 * recordCount) {
       recordOffsets = new int[2 * recordCount + recordCount / 4 + 1];
     }
     byte[] content =
-        (flags & ResultWriter.DELTA_FLAG) == 0
+        trailer.get() == 0
             ? readLengths(contentLength, recordCount)
             : decodeDeltas(contentLength, recordCount);
-    return new ResultBlock(
-        content, recordOffsets, recordCount, fileOffset, (flags & ResultWriter.FOLD_FLAG) != 0, 0);
+    return new ResultBlock(content, recordOffsets, recordCount, fileOffset);
   }
 
   @Override

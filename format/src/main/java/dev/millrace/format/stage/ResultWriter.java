@@ -21,12 +21,8 @@ public final class ResultWriter implements RecordSink {
 
   static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
-  /** A block ends with its content length, its record count and its flags. */
+  /** A block ends with its content length, its record count and whether it is delta-encoded. */
   static final int BLOCK_TRAILER_BYTES = 2 * Integer.BYTES + 1;
-
-  static final int DELTA_FLAG = 1;
-  static final int FOLD_FLAG = 2;
-  static final int ROW_COUNT_FLAG = 4;
 
   private static final int BLOCK_BYTES = 256 << 10;
   private static final int MAX_LENGTH_BYTES = 5;
@@ -51,7 +47,6 @@ public final class ResultWriter implements RecordSink {
 
   private int recordCount;
   private long fileLength;
-  private boolean isWritingFold;
 
   /** Creates a writer that stores each key as empty unless {@code keepsKeys}. */
   public ResultWriter(RowSink file, boolean keepsKeys) {
@@ -62,7 +57,7 @@ public final class ResultWriter implements RecordSink {
   @Override
   public void writeBatch(RecordBatch batch) {
     for (int index = 0; index < batch.getRecordCount(); index++) {
-      int keyLength = keepsKeys || isWritingFold ? batch.getKeyLength(index) : 0;
+      int keyLength = keepsKeys ? batch.getKeyLength(index) : 0;
       int length = keyLength + batch.getValueLength(index);
       int start = offsets[2 * recordCount];
       if (start + length + RecordBatch.PADDING_BYTES > content.length) {
@@ -80,17 +75,6 @@ public final class ResultWriter implements RecordSink {
         flushBlock();
       }
     }
-  }
-
-  /** Ends the rows. Later records are the partial totals of {@code foldedRowCount} more rows. */
-  public void startFold(long foldedRowCount) {
-    if (recordCount > 0) {
-      flushBlock();
-    }
-    for (long count = foldedRowCount; count > 0; count -= Integer.MAX_VALUE) {
-      writeBlock(content, 0, (int) Math.min(count, Integer.MAX_VALUE), ROW_COUNT_FLAG);
-    }
-    isWritingFold = true;
   }
 
   /** Writes the last block and the index. */
@@ -112,31 +96,23 @@ public final class ResultWriter implements RecordSink {
   private void flushBlock() {
     int deltaLength = tryEncodeDeltas();
     boolean hasDeltas = deltaLength > 0;
-    int length = hasDeltas ? deltaLength : appendLengths();
-    writeBlock(
-        hasDeltas ? deltas : content,
-        length,
-        recordCount,
-        (hasDeltas ? DELTA_FLAG : 0) | (isWritingFold ? FOLD_FLAG : 0));
-  }
-
-  private void writeBlock(byte[] block, int length, int count, int flags) {
-    int blockLength = length + BLOCK_TRAILER_BYTES;
+    int blockLength = (hasDeltas ? deltaLength : appendLengths()) + BLOCK_TRAILER_BYTES;
+    byte[] block = hasDeltas ? deltas : content;
     ByteBuffer.wrap(block)
-        .position(length)
+        .position(blockLength - BLOCK_TRAILER_BYTES)
         .putInt(offsets[2 * recordCount])
-        .putInt(count)
-        .put((byte) flags);
+        .putInt(recordCount)
+        .put((byte) (hasDeltas ? 1 : 0));
     frame = reserveBytes(frame, (int) Zstd.compressBound(blockLength));
     int frameLength;
     try (var compressor = new ZstdCompressCtx()) {
       compressor.setLevel(COMPRESSION_LEVEL).setChecksum(true).setContentSize(true);
-      if ((flags & DELTA_FLAG) != 0) {
+      if (hasDeltas) {
         compressor.setHashLog(DELTA_HASH_BITS).setMinMatch(DELTA_MIN_MATCH_BYTES);
       }
       frameLength = compressor.compressByteArray(frame, 0, frame.length, block, 0, blockLength);
     }
-    file.writeRows(frame, 0, frameLength, isWritingFold ? 0 : count);
+    file.writeRows(frame, 0, frameLength, recordCount);
     blockOffsets.add(fileLength);
     fileLength += frameLength;
     recordCount = 0;

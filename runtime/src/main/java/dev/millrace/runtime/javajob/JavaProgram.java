@@ -14,7 +14,6 @@ import dev.millrace.format.record.TaskFailure;
 import dev.millrace.runtime.bytecode.RecordEqualsRewriter;
 import dev.millrace.runtime.program.JobParameters;
 import dev.millrace.runtime.program.JobProgram;
-import dev.millrace.runtime.program.RowFolder;
 import dev.millrace.table.pipeline.KeyCheckPartition;
 import java.util.List;
 import java.util.Optional;
@@ -125,11 +124,6 @@ final class JavaProgram implements JobProgram {
     return Optional.of(
         key ->
             formatter.measureLeadingColumns(key, 0, key.length, code.jobClass.groupColumnCount()));
-  }
-
-  @Override
-  public Optional<RowFolder.Factory> findRowFolder(String consumerClassName) {
-    return code.stageCode.findRowFolder(consumerClassName);
   }
 
   @Override

@@ -17,7 +17,6 @@ public final class JitOptions {
         "-XX:CompileCommand=inline,*::map",
         "-XX:CompileCommand=inline,dev.millrace.runtime.codec.GeneratedFactory*::*",
         "-XX:CompileCommand=inline,dev.millrace.runtime.javajob.MapLoop*::emit",
-        "-XX:CompileCommand=inline,dev.millrace.runtime.javajob.FoldLoop*::emit",
         "-XX:CompileCommand=inline,dev.millrace.runtime.codec.GeneratedCodec*::*",
         "-XX:CompileCommand=inline,dev.millrace.shuffle.aggregate.GeneratedFolder*::foldColumns",
         "-XX:CompileCommand=inline,dev.millrace.shuffle.aggregate.LaneFolder::tryFold",

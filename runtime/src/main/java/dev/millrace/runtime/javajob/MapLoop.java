@@ -5,7 +5,6 @@ import dev.millrace.api.Emitter;
 import dev.millrace.api.Line;
 import dev.millrace.api.Mapper;
 import dev.millrace.format.encoding.Encoding;
-import dev.millrace.format.record.Aggregates;
 import dev.millrace.format.record.InputSource;
 import dev.millrace.format.record.InputTally;
 import dev.millrace.format.record.InputTally.SkipReason;
@@ -20,7 +19,6 @@ import dev.millrace.format.vector.Projection;
 import dev.millrace.format.vector.RecordFactory;
 import dev.millrace.format.vector.RowBatch;
 import dev.millrace.runtime.codec.Codec;
-import dev.millrace.shuffle.aggregate.LaneFolder;
 import dev.millrace.table.pipeline.SpellingMasks;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +38,6 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
   private final RecordSink sink;
   private final Codec keyCodec;
   private final Codec valueCodec;
-  private final Aggregates aggregates;
   private final int laneCount;
   private final @Nullable KeyPartitioner partitioner;
   private final RecordBatch batch;
@@ -67,9 +64,8 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
     this.scanner = new LineScanner(!instance.code.mayRetainViews);
     this.sink = sink;
     JobCode code = instance.code;
-    this.aggregates = code.jobClass.aggregates();
     Encoding valueEncoding =
-        context.getPartitionCount() == 0 || aggregates.isEmpty()
+        context.getPartitionCount() == 0 || code.jobClass.aggregates().isEmpty()
             ? Encoding.VALUE
             : Encoding.AGGREGATE;
     this.keyCodec = code.getEmitCodec(Encoding.KEY, context.isReference());
@@ -88,12 +84,7 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
     if (results != null) {
       while (results.readBlock(input)) {
         context.checkCancelled();
-        if (results.getBlock().isFold()) {
-          inputRecordCount += results.getBlock().foldedRowCount();
-          results.copyTotals(LaneFolder.getInstance(aggregates), batch, sink);
-        } else {
-          mapBlock(results, results);
-        }
+        mapBlock(results, results);
         context.reportProgress();
       }
     } else if (inputBinding == null) {

@@ -8,8 +8,8 @@ import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.format.record.StageSettings;
 import dev.millrace.runtime.codec.TypeResolver;
-import dev.millrace.table.pipeline.FoldSettings;
 import dev.millrace.table.pipeline.PipelineGraph;
+import dev.millrace.table.pipeline.StageSizing;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.util.ArrayList;
@@ -34,7 +34,9 @@ public final class PipelineBuilder implements Pipeline.Graph {
     return buildGraph(type, false);
   }
 
-  /** Also marks the folds, if {@code isPure}: the jar is confined and has no static state. */
+  /**
+   * Also marks free task counts, if {@code isPure}: the jar is confined and has no static state.
+   */
   public static PipelineGraph buildGraph(Class<? extends Pipeline> type, boolean isPure) {
     var builder = new PipelineBuilder();
     try {
@@ -146,7 +148,7 @@ public final class PipelineBuilder implements Pipeline.Graph {
         settings = settings.withResult(keepsKeys);
       }
       if (!isPublished && !keepsKeys && consumers.size() == 1) {
-        settings = consumers.getFirst().markFold(settings, jobClass, isPure);
+        settings = consumers.getFirst().markSizing(settings, jobClass, isPure);
       }
       if (resultClass != null) {
         resolveResultType();
@@ -180,22 +182,19 @@ public final class PipelineBuilder implements Pipeline.Graph {
     }
 
     /** Adds what follows from this stage being the only consumer of {@code producer}. */
-    private StageSettings markFold(StageSettings settings, JobClass producer, boolean isPure) {
+    private StageSettings markSizing(StageSettings settings, JobClass producer, boolean isPure) {
       JobClass consumer = inspectJob();
       if (consumer.aggregates().isEmpty() || sources.size() > 1 || !lookups.isEmpty()) {
         return settings;
       }
       // This decides a number of output files, so it must not depend on the analysis.
-      settings = settings.with(FoldSettings.SIZED_BY_RECORDS, "true");
-      if (!isPure
-          || consumer.mayObserveTasks()
-          || consumer.hasSecondarySort()
-          || consumer.aggregates().getLaneCount() == 0) {
+      settings = settings.with(StageSizing.SIZED_BY_RECORDS, "true");
+      if (!isPure || consumer.mayObserveTasks()) {
         return settings;
       }
       return settings
-          .with(FoldSettings.CONSUMER_CLASS, job.getName())
-          .with(FoldSettings.HAS_FREE_PARTITIONS, Boolean.toString(!producer.mayObserveTasks()));
+          .with(StageSizing.HAS_FREE_SPLITS, "true")
+          .with(StageSizing.HAS_FREE_PARTITIONS, Boolean.toString(!producer.mayObserveTasks()));
     }
 
     private JobClass inspectJob() {

@@ -8,14 +8,11 @@ import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.encoding.Decoder;
 import dev.millrace.format.encoding.Encoding;
 import dev.millrace.format.record.InputSource;
-import dev.millrace.format.record.RecordBatch;
-import dev.millrace.format.record.RecordSink;
 import dev.millrace.format.record.ResultBlock;
 import dev.millrace.format.vector.BatchColumn;
 import dev.millrace.format.vector.RecordFactory;
 import dev.millrace.format.vector.RowBatch;
 import dev.millrace.runtime.codec.Codec;
-import dev.millrace.shuffle.aggregate.LaneFolder;
 import org.jspecify.annotations.Nullable;
 
 /** Presents each block of an earlier stage's result as rows, and decodes them for the mapper. */
@@ -35,7 +32,7 @@ final class ResultRows extends RecordFactory implements RowBatch {
   private final @Nullable Codec keyCodec;
   private final Codec valueCodec;
   private final Decoder decoder = new Decoder();
-  private ResultBlock block = new ResultBlock(new byte[0], new int[1], 0, 0, false, 0);
+  private ResultBlock block = new ResultBlock(new byte[0], new int[1], 0, 0);
 
   /** Creates rows of {@link KeyValue}, or of values alone if {@code keyType} is null. */
   ResultRows(StageCode code, String stageName, @Nullable DataType keyType, DataType valueType) {
@@ -53,32 +50,6 @@ final class ResultRows extends RecordFactory implements RowBatch {
       block = next;
     }
     return next != null;
-  }
-
-  ResultBlock getBlock() {
-    return block;
-  }
-
-  /** Passes the partial totals of a block that {@link ResultBlock#isFold} to {@code sink}. */
-  void copyTotals(LaneFolder folder, RecordBatch batch, RecordSink sink) {
-    long[] lanes = new long[sink.getLaneCount()];
-    byte[] bytes = block.bytes();
-    for (int index = 0; index < block.recordCount(); index++) {
-      int offset = block.getValueOffset(index);
-      int length = block.getValueLength(index);
-      if (folder.tryDecode(decoder.reset(bytes, offset, length), lanes)) {
-        System.arraycopy(
-            lanes, 0, batch.reserveLanes(), batch.getRecordCount() * lanes.length, lanes.length);
-        length = 0;
-      } else {
-        batch.markEncodedValue();
-      }
-      batch.addRecord(
-          bytes, block.getKeyOffset(index), block.getKeyLength(index), bytes, offset, length);
-      if (batch.isFull()) {
-        batch.flushTo(sink);
-      }
-    }
   }
 
   @Override

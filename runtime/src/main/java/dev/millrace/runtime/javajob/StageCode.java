@@ -8,11 +8,9 @@ import dev.millrace.format.record.TaskFailure;
 import dev.millrace.runtime.codec.Codec;
 import dev.millrace.runtime.codec.CodecGenerator;
 import dev.millrace.runtime.codec.TypeResolver;
-import dev.millrace.runtime.program.RowFolder;
 import java.lang.invoke.MethodType;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +22,6 @@ final class StageCode {
   private final boolean mayRetainViews;
   private final Map<Map.Entry<DataType, Encoding>, Codec> codecs = new ConcurrentHashMap<>();
   private final Map<DataType, InputBinding> fileBindings = new ConcurrentHashMap<>();
-  private final Map<String, ClassCopy<RowFolder>> foldLoops = new ConcurrentHashMap<>();
 
   StageCode(JobClass jobClass, boolean mayRetainViews) {
     this.jobClass = jobClass;
@@ -50,24 +47,6 @@ final class StageCode {
     return type.javaClass() == KeyValue.class
         ? new ResultRows(this, stageName, type.components().getFirst(), type.components().getLast())
         : new ResultRows(this, stageName, null, type);
-  }
-
-  /** Returns empty if the consumer cannot be created, which its own stage then reports. */
-  Optional<RowFolder.Factory> findRowFolder(String className) {
-    try {
-      ClassLoader loader = jobClass.getJavaClass().getClassLoader();
-      JobClass consumer = JobClass.inspect(Class.forName(className, false, loader));
-      Object mapper = consumer.constructor().newInstance();
-      ClassCopy<RowFolder> loop =
-          foldLoops.computeIfAbsent(
-              className, _ -> new ClassCopy<>(RowFolder.class, FoldLoop.class));
-      return Optional.of(
-          new RowFolder.Factory(
-              consumer.aggregates(),
-              (rows, totals) -> loop.createInstance(this, consumer, mapper, rows, totals)));
-    } catch (ReflectiveOperationException | LinkageError _) {
-      return Optional.empty();
-    }
   }
 
   DataType resolveResultType(StageSettings stage) {

@@ -58,11 +58,6 @@ public interface JobProgram extends ProgramUsage, AutoCloseable {
     return Optional.empty();
   }
 
-  /** Returns the mapper of the stage that consumes this one's rows, if it can run in this task. */
-  default Optional<RowFolder.Factory> findRowFolder(String consumerClassName) {
-    return Optional.empty();
-  }
-
   /** Returns an encoded key as display text. */
   String describeKey(byte[] key);
 

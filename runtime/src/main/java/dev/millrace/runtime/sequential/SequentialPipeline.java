@@ -15,12 +15,12 @@ import dev.millrace.table.commit.FileChecksum;
 import dev.millrace.table.commit.OutputListing;
 import dev.millrace.table.layout.BackfillSettings;
 import dev.millrace.table.manifest.InputSplit;
-import dev.millrace.table.pipeline.FoldSettings;
 import dev.millrace.table.pipeline.PipelineGraph;
 import dev.millrace.table.pipeline.PipelineGraph.Source;
 import dev.millrace.table.pipeline.PipelineGraph.Stage;
 import dev.millrace.table.pipeline.SpellingMasks;
 import dev.millrace.table.pipeline.StageLayout;
+import dev.millrace.table.pipeline.StageSizing;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -146,7 +146,7 @@ public final class SequentialPipeline {
           source,
           new Tasks(
               planned.splits(),
-              FoldSettings.deriveReducerCount(
+              StageSizing.deriveReducerCount(
                   stage, writer.countRecords(), planned.reducerCount())));
     }
     StoragePath rows = directory.resolve(StageLayout.ROW_DIRECTORY);

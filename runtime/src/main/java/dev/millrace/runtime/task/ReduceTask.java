@@ -112,12 +112,7 @@ public final class ReduceTask implements TaskAttempt {
               ? input.copyPrefix(getTotals().recordCount())
               : null;
       timer.endPhase("merge");
-      ResultFold.runReduce(
-          definition,
-          resources,
-          context,
-          output.getSink(),
-          sink -> definition.program().reduce(context, input, sink));
+      definition.program().reduce(context, input, output.getSink());
       summary = input.createSummary(getTotals(), definition.program());
       if (prefix != null) {
         verifier.verifyReduce(prefix);

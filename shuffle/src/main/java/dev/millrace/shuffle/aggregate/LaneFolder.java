@@ -67,7 +67,7 @@ public abstract class LaneFolder {
   abstract int encodeTotal(long[] states, int offset, RecordBatch target, int position);
 
   /** The inverse of {@link #encodeState}. Returns false if the value has no fixed-width form. */
-  public abstract boolean tryDecode(Decoder decoder, long[] lanes);
+  abstract boolean tryDecode(Decoder decoder, long[] lanes);
 
   /** Returns {@link #FOLDED}, or the first column that did not fit. Later ones are not folded. */
   abstract int foldColumns(long[] states, int offset, long[] lanes, int start);

@@ -36,7 +36,6 @@ public final class ScratchSpace {
   private final long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
   private final ToLongFunction<Path> freeBytesProbe;
-  private String spillPrefix = SPILL_PREFIX;
   private int spillCount;
 
   public ScratchSpace(TaskContext context, long limitBytes) {
@@ -52,11 +51,6 @@ public final class ScratchSpace {
   /** Lets spills continue in files whose names start with that of {@code prefix}. */
   public void enableOverflow(ObjectStore storage, StoragePath prefix) {
     overflowPrefix = new Overflow(storage, prefix);
-  }
-
-  /** Distinguishes the names of these spills from those of another space in the same directory. */
-  public synchronized void setSpillName(String name) {
-    spillPrefix = SPILL_PREFIX + name + "-";
   }
 
   /** Reads a finished spill. */
@@ -114,7 +108,7 @@ public final class ScratchSpace {
         throw TaskFailure.forDiskError(e);
       }
     }
-    return context.getScratchDirectory().resolve(spillPrefix + spillCount++);
+    return context.getScratchDirectory().resolve(SPILL_PREFIX + spillCount++);
   }
 
   /** Deletes a file to which a {@link ScratchOutput} has written {@code length} bytes. */

@@ -8,8 +8,8 @@ import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.table.catalog.TableUri;
 import dev.millrace.table.pipeline.Confinement;
-import dev.millrace.table.pipeline.FoldSettings;
 import dev.millrace.table.pipeline.KeyCheckPartition;
+import dev.millrace.table.pipeline.StageSizing;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -133,7 +133,7 @@ final class RequestValidator {
                 key ->
                     key.equals(Confinement.SETTING)
                         || key.endsWith(KeyCheckPartition.SETTING)
-                        || FoldSettings.isFoldSetting(key))
+                        || StageSizing.isSizingSetting(key))
             .toList();
     return removeSettings(request, derivedKeys).toBuilder()
         .clearName()

@@ -1,22 +1,25 @@
 package dev.millrace.table.pipeline;
 
+import dev.millrace.storage.InputFile;
 import dev.millrace.table.manifest.SplitPlanner;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The settings of an unpublished stage whose only consumer has aggregates. See {@code
- * journal/decisions/stage-fold.md}.
+ * The default task counts around an unpublished result whose only consumer has aggregates. A
+ * sequential run applies only {@link #deriveReducerCount}, and so checks that no output depends on
+ * the others. See {@code journal/decisions/stage-sizing.md}.
  */
-public final class FoldSettings {
-  private static final String PREFIX = "stage.fold.";
+public final class StageSizing {
+  private static final String PREFIX = "stage.sizing.";
 
-  /** The result's size is measured in records, because its length depends on what is stored. */
+  /** The result's size is measured in records, because its length depends on its partitions. */
   public static final String SIZED_BY_RECORDS = PREFIX + "sized-by-records";
 
-  /** The consumer's class, if it cannot observe its splits. Reducers may then store its fold. */
-  public static final String CONSUMER_CLASS = PREFIX + "consumer-class";
+  /** The consumer cannot observe its splits. */
+  public static final String HAS_FREE_SPLITS = PREFIX + "has-free-splits";
 
   /** Whether neither stage can observe the partitions of this one. */
   public static final String HAS_FREE_PARTITIONS = PREFIX + "has-free-partitions";
@@ -26,16 +29,17 @@ public final class FoldSettings {
   /** The slot count of most workers is a multiple of this. */
   private static final int SLOT_MULTIPLE = 4;
 
-  private FoldSettings() {}
+  private StageSizing() {}
 
   /** Returns whether {@code key}, of a stage or of a whole pipeline, is one of these settings. */
-  public static boolean isFoldSetting(String key) {
+  public static boolean isSizingSetting(String key) {
     return key.startsWith(PREFIX) || key.contains(".setting." + PREFIX);
   }
 
   /**
-   * Returns the settings of {@code stage}, without these if the options rule out a fold: a skipped
-   * record is saved with its split and offset, and a consumer without reducers folds nothing.
+   * Returns the settings of {@code stage}, without these if the options expose splits: a skipped
+   * record is saved with its split and offset, and a consumer without reducers writes a file for
+   * each.
    */
   public static Map<String, String> selectSettings(
       PipelineGraph graph,
@@ -50,7 +54,7 @@ public final class FoldSettings {
                 other ->
                     other.uses(result)
                         && other.chooseReducerCount(requestedReducerCount, 1) == 0)) {
-      settings.keySet().removeIf(FoldSettings::isFoldSetting);
+      settings.keySet().removeIf(StageSizing::isSizingSetting);
     }
     return settings;
   }
@@ -61,6 +65,15 @@ public final class FoldSettings {
     return producer.settings().containsKey(SIZED_BY_RECORDS)
         ? SplitPlanner.computeReducerCount(RECORD_BYTES * recordCount)
         : countByLength;
+  }
+
+  /** Returns a split size that cuts no result file up to a block, so that each map folds more. */
+  public static long chooseSplitBytes(Map<String, String> settings, List<InputFile> files) {
+    long defaultBytes = SplitPlanner.computeDefaultSplitBytes(files);
+    long longestBytes = files.stream().mapToLong(InputFile::length).max().orElse(0);
+    return settings.containsKey(HAS_FREE_SPLITS)
+        ? Math.clamp(longestBytes, defaultBytes, SplitPlanner.HDFS_BLOCK_BYTES)
+        : defaultBytes;
   }
 
   /** Rounds a default reducer count up so that it fills slots, if no result depends on it. */
