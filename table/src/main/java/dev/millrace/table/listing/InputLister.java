@@ -114,7 +114,8 @@ public final class InputLister {
           files.reversed().stream()
               .filter(file -> file.length() > 0 && !openPaths.contains(file.path()))
               .sorted(
-                  Comparator.comparing(file -> -Math.min(file.length(), MAX_ROWLESS_FILE_BYTES)))
+                  Comparator.comparingLong(
+                      file -> -Math.min(file.length(), MAX_ROWLESS_FILE_BYTES)))
               .limit(1)
               .toList();
     }
