@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * the others. See {@code journal/decisions/stage-sizing.md}.
  */
 public final class StageSizing {
-  private static final String PREFIX = "stage.sizing.";
+  public static final String PREFIX = "stage.sizing.";
 
   /** The result's size is measured in records, because its length depends on its partitions. */
   public static final String SIZED_BY_RECORDS = PREFIX + "sized-by-records";
@@ -30,11 +30,6 @@ public final class StageSizing {
   private static final int SLOT_MULTIPLE = 4;
 
   private StageSizing() {}
-
-  /** Returns whether {@code key}, of a stage or of a whole pipeline, is one of these settings. */
-  public static boolean isSizingSetting(String key) {
-    return key.startsWith(PREFIX) || key.contains(".setting." + PREFIX);
-  }
 
   /**
    * Returns the settings of {@code stage}, without these if the options expose splits: a skipped
@@ -54,7 +49,7 @@ public final class StageSizing {
                 other ->
                     other.uses(result)
                         && other.chooseReducerCount(requestedReducerCount, 1) == 0)) {
-      settings.keySet().removeIf(StageSizing::isSizingSetting);
+      settings.keySet().removeIf(key -> key.startsWith(PREFIX));
     }
     return settings;
   }

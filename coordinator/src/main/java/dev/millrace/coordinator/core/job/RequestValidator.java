@@ -133,7 +133,7 @@ final class RequestValidator {
                 key ->
                     key.equals(Confinement.SETTING)
                         || key.endsWith(KeyCheckPartition.SETTING)
-                        || StageSizing.isSizingSetting(key))
+                        || key.contains(StageSizing.PREFIX))
             .toList();
     return removeSettings(request, derivedKeys).toBuilder()
         .clearName()
