@@ -169,28 +169,22 @@ final class FileChooser {
   private @Nullable ListedSource findStorageReader(ListedFile file) {
     ListedSource best = null;
     long bestRank = Long.MAX_VALUE;
-    int ignoredCost = hasFewGoodSources() ? SourceState.Health.LATE.cost : 0;
-    for (ListedSource listed : locations.getListedSources()) {
+    List<ListedSource> live = locations.getListedSources().stream().filter(listed -> !listed.hasLeft).toList();
+    long goodCount = live.stream().filter(listed -> sourcesById.apply(listed.id).getCost() == 0).count();
+    int ignoredCost = 4 * goodCount < live.size() ? SourceState.Health.LATE.cost : 0;
+    for (ListedSource listed : live) {
       SourceState source = sourcesById.apply(listed.id);
       long hash =
           MapFingerprint.computeTerm(
               source.source.getWorkerId().hashCode(), file.info.getStorageId());
       long cost = Math.max(source.getCost(), ignoredCost);
       long rank = (cost << Integer.SIZE) + (hash >>> Integer.SIZE);
-      if (!listed.hasLeft && rank < bestRank) {
+      if (rank < bestRank) {
         best = listed;
         bestRank = rank;
       }
     }
     return best;
-  }
-
-  private boolean hasFewGoodSources() {
-    int balance = 0;
-    for (ListedSource listed : locations.getListedSources()) {
-      balance += listed.hasLeft ? 0 : sourcesById.apply(listed.id).getCost() == 0 ? 3 : -1;
-    }
-    return balance < 0;
   }
 
   private static FileChoice selectBetter(@Nullable FileChoice best, FileChoice other) {
@@ -204,11 +198,6 @@ final class FileChooser {
   }
 
   private static boolean hasLocation(ListedFile file) {
-    for (ListedSource source : file.sources) {
-      if (!source.hasLeft) {
-        return true;
-      }
-    }
-    return file.info.getStorageId() != 0;
+    return file.info.getStorageId() != 0 || file.sources.stream().anyMatch(source -> !source.hasLeft);
   }
 }

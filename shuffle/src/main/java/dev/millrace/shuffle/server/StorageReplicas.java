@@ -71,6 +71,10 @@ public final class StorageReplicas {
   StorageReplicas(DefineJob definition, Access access) {
     this.definition = definition;
     this.access = access;
+    if (definition.getMapCount() >= 256) { // Loads the storage client during the first maps.
+      StoragePath directory = StoragePath.parse(definition.getAttemptDirectoryUri());
+      var _ = submitTransfer(UPLOAD_THREADS, () -> access.getStorage().exists(directory));
+    }
   }
 
   /** Writes {@code source} to storage in the background. A failure leaves no file, if possible. */
