@@ -1,6 +1,7 @@
 package dev.millrace.coordinator.simulation;
 
 import dev.millrace.coordinator.core.StateMachine;
+import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.log.LeadershipLostException;
 import dev.millrace.coordinator.log.LogReader;
@@ -54,7 +55,9 @@ final class SimulatedCoordinator {
     SimulatedProcess started = new SimulatedProcess(loop, name);
     process = started;
     String buildId = simulation.upgrades.getInstalledBuildId();
-    config = CoreConfig.DEFAULT.withBuild(buildId, simulation.upgrades.getTaskCodeId(buildId));
+    config =
+        ModelCluster.replaceBuild(
+            CoreConfig.DEFAULT, buildId, simulation.upgrades.getTaskCodeId(buildId));
     takeoverMillis = takeOverAtOnce ? -1 : loop.getMillis() + TAKEOVER_TIMEOUT_MILLIS;
     FileSystem storage = new SimulatedStorage(simulation, started);
     started.startThread(

@@ -169,8 +169,10 @@ final class FileChooser {
   private @Nullable ListedSource findStorageReader(ListedFile file) {
     ListedSource best = null;
     long bestRank = Long.MAX_VALUE;
-    List<ListedSource> live = locations.getListedSources().stream().filter(listed -> !listed.hasLeft).toList();
-    long goodCount = live.stream().filter(listed -> sourcesById.apply(listed.id).getCost() == 0).count();
+    List<ListedSource> live =
+        locations.getListedSources().stream().filter(listed -> !listed.hasLeft).toList();
+    long goodCount =
+        live.stream().filter(listed -> sourcesById.apply(listed.id).getCost() == 0).count();
     int ignoredCost = 4 * goodCount < live.size() ? SourceState.Health.LATE.cost : 0;
     for (ListedSource listed : live) {
       SourceState source = sourcesById.apply(listed.id);
@@ -198,6 +200,7 @@ final class FileChooser {
   }
 
   private static boolean hasLocation(ListedFile file) {
-    return file.info.getStorageId() != 0 || file.sources.stream().anyMatch(source -> !source.hasLeft);
+    return file.info.getStorageId() != 0
+        || file.sources.stream().anyMatch(source -> !source.hasLeft);
   }
 }

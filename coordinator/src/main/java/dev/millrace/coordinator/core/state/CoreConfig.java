@@ -64,20 +64,6 @@ public record CoreConfig(
         || (!taskCodeId.isEmpty() && job.getTaskCodeId().equals(taskCodeId));
   }
 
-  public CoreConfig withBuild(String newBuildId, String newTaskCodeId) {
-    return new CoreConfig(
-        heartbeatIntervalMillis,
-        workerTimeoutMillis,
-        maxActiveJobs,
-        maxActiveTasks,
-        maxReducerCount,
-        maxHistoryJobs,
-        heapBytes,
-        newBuildId,
-        newTaskCodeId,
-        isolatesUsers);
-  }
-
   /** Returns the size of all active jobs above which the one with the largest results fails. */
   public long getMaxResultBytes() {
     return heapBytes / 2;

@@ -121,6 +121,20 @@ public final class ModelCluster {
     return cluster;
   }
 
+  public static CoreConfig replaceBuild(CoreConfig base, String newBuildId, String newTaskCodeId) {
+    return new CoreConfig(
+        base.heartbeatIntervalMillis(),
+        base.workerTimeoutMillis(),
+        base.maxActiveJobs(),
+        base.maxActiveTasks(),
+        base.maxReducerCount(),
+        base.maxHistoryJobs(),
+        base.heapBytes(),
+        newBuildId,
+        newTaskCodeId,
+        base.isolatesUsers());
+  }
+
   public void addWorkers(int count, int slotCount) {
     for (int added = 0; added < count; added++) {
       addWorker("host-" + workers.size(), slotCount);
@@ -164,7 +178,8 @@ public final class ModelCluster {
     events.clear();
     unconfirmedRecords.clear();
     confirmedCount = 0;
-    machine = new StateMachine(config.withBuild(coordinatorBuildId, taskCodeId), random.split());
+    machine =
+        new StateMachine(replaceBuild(config, coordinatorBuildId, taskCodeId), random.split());
     durableRecords.forEach(machine::replay);
     machine.becomeLeader(nowMillis);
   }
