@@ -184,6 +184,7 @@
 | [Design reviews](experiments/design-review.md) | The code, the tests and the documented commands, for defects and duplication |
 | [Caveats](experiments/caveats.md) | Where the manual of 0.3.0 promised less than the guarantees, or contradicted itself or the design |
 | [Suspected bugs](experiments/leads.md) | Which suspected bugs of 0.3.0 and of its fixes could be reproduced |
+| [Tables against peers](experiments/tables-against-peers.md) | Iceberg, S3 and `--where` under faults, checked with Spark, pyiceberg and DuckDB |
 | [Weakened tests](experiments/weaker-tests.md) | Tests that had lost assertions or inputs, against their earlier versions |
 | [Where the time goes](experiments/where-the-time-goes.md) | The main job on separate machines, by phase, before and after each large change |
 | [Intermittent tests](experiments/intermittent-tests.md) | Tests that could fail by timing, under load |
