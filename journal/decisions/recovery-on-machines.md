@@ -34,6 +34,7 @@ One new worker with four slots, encryption and local HDFS, on a loaded machine. 
 | 2 | 10, 17 | 9, 10 |
 | 1 | 17, over 30, over 30 | 16, 17, 21 |
 
+With all four changes, two runs on two cores took 6 s each. They were not alternated with the older build.
 So the worst case is gone, but a new worker's first replicas are still late. `renice` of the executors changed nothing, probably because each has its own session and scheduler autogroup.
 Running the merge path once while a new worker is idle has not been tried.
 
