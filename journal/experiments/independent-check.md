@@ -536,3 +536,13 @@ Of 1 to 7, all but 5 and 6 came from the scenarios, and each fix was checked aga
 | 27 | A leader that was stopped by SIGTERM once logged that its event loop had failed. No job was affected | Fixed in 07c206b8; this check cannot provoke it |
 
 The fixes of 1 and 7 covered only some types. [Fresh static state for each task](../decisions/state-between-tasks.md) later replaced both.
+
+## Shuffle replicas, decommissioning, predicates and Iceberg
+
+A model that had written none of these recorded clients' commands and results under faults, and compared the outputs with rows that Python computed.
+Besides kills, pauses, SIGTERM, old and full disks and partitions, it flipped bits in replicas in storage, and truncated, deleted and swapped them, before it wiped a worker.
+PyIceberg read a table to which concurrent jobs appended, some with repeated IDs.
+
+Nine runs on `file:` and HDFS, with 151 jobs, 382 faults and about 1,600 damaged replicas, showed no wrong or lost row, and no duplicate append. Twelve lasting partitions ended too.
+Four reports were errors of the checker, which did not know that a repeated ID can run again. One more run on HDFS reached its time limit while jobs still committed, and has no verdict.
+The machine's load was 70 to 270, so the runs had few jobs. S3, isolated users, REST catalogs and Iceberg overwrites were not covered.
