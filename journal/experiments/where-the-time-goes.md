@@ -73,3 +73,32 @@ Other machines and new data, as above. The loss limit takes the better healthy t
 
 Replicas removed most reruns, and the job was no faster. After the kill, the maps ended at 20.2 s, and the reducers then waited for 15 s with the machines 80% idle, while survivors downloaded the replicas.
 Half of the workers were new processes in the silent run, which probably explains their missing replicas. Neither effect had shown on one machine.
+
+## 60 machines, with groups by size, bounded downloads and decommissioning (0db9625c)
+
+Other machines and new data again, one run of each fault. The loss limit takes the best healthy time, 22.6 s. The workers that a run lost were started 9 s before the next one, so from the fifth run on, 10 to 50% of the workers were new processes.
+
+| Run | Time | To the limit | Maps: half, 90%, last | Reducers: half, 90%, last | Maps up to 90%: computing, sending, disk, idle, steal | Reducers up to 90% | Maps run again; reducers preempted |
+|---|---|---|---|---|---|---|---|
+| First rollup | 28.6 | Disk 1.67 | 18.6, 18.9, 20.9 | 25.7, 26.2, 27.9 | 30, 2, 48, 12, 8% | 58, 9, 1, 22, 10% | 0; 0 |
+| Second | 23.2 | Disk 1.36 | 17.9, 18.3, 19.0 | 21.2, 21.8, 22.4 | 26, 4, 45, 15, 10% | 44, 7, 0, 36, 12% | 0; 0 |
+| Third | 22.6 | Disk 1.32 | 18.1, 18.5, 19.1 | 21.3, 21.7, 22.0 | 25, 4, 44, 15, 12% | 40, 6, 0, 44, 10% | 0; 0 |
+| 50% killed at 17.0 s | 29.3 | Loss 1.04 | 17.1, 19.9, 23.3 | 27.4, 28.3, 28.9 | 24, 4, 44, 19, 9% | 19, 4, 0, 70, 7% | 125; 0 |
+| 30% silent at 17.3 s | **37.6** | **Loss 1.51** | 23.9, 26.4, 31.1 | 34.0, 35.4, 37.0 | 29, 5, 37, 20, 10% | 24, 4, 0, 65, 7% | 669; 2,253 |
+| 30% killed at 9.1 s | 34.1 | Loss 1.20 | 31.0, 31.6, 32.1 | 33.4, 33.5, 33.6 | 24, 4, 27, 35, 11% | 6, 2, 0, 87, 5% | 301; 5 |
+| 10% killed at 17.1 s, and then the leader | 31.3 | Loss 1.35 | 20.2, 20.6, 25.4 | 26.6, 28.7, 30.5 | 24, 3, 43, 18, 11% | 34, 8, 0, 48, 11% | 78; 0 |
+| 30% get SIGTERM at 15.9 s, with the default notice of 25 s | 26.4 | Loss 1.04 | 19.3, 20.0, 20.3 | 24.9, 25.2, 25.9 | 24, 4, 42, 19, 12% | 27, 5, 0, 57, 10% | 113; 0 |
+| 30% killed at 19.8 s | 29.8 | Loss 1.25 | 21.5, 22.4, 23.8 | 26.8, 27.2, 29.3 | 27, 4, 41, 18, 10% | 30, 6, 0, 55, 9% | 253; 1,841 |
+| Healthy, with 30% new processes | 24.9 | Disk 1.46 | 18.4, 18.7, 19.2 | 23.5, 23.9, 24.4 | 24, 3, 48, 15, 10% | 38, 7, 1, 43, 11% | 0; 0 |
+
+Against the previous series, a healthy run gains 2 s, and the loss of half of the workers 10 s. Two series are on different machines, so only the ratios compare.
+
+## What stands in the way
+
+| Obstacle | Measurement | Next step |
+|---|---|---|
+| A new worker process has no replicas until its first job's maps end | In the first rollup, hosts wrote 0 MiB/s during the maps, against 9 later. A worker's merges took 18 to 31 s in all, against 1 to 2 s, and its uploads 150 to 170 s, against 4 to 10 s. Every run with over 200 reruns had such workers | Not established. A likely cause is that the daemon loads classes from jars that the eviction dropped, behind the maps' reads on a saturated disk. Load and exercise the merge and the upload when the worker starts |
+| Reducers fetch only after the maps | 360 slot-seconds of fetching against 190 of computing on 60 machines, and 2,500 against 570 on 498 | Let a reducer that only fetches or waits run beside a map. That also ends the preemptions after a loss |
+| One key's `reduce` | 1.2 to 2 s for 9 million values, and 4.5 s for 37 million | None within the model. It puts this job's floor at 1.07 to 1.12x the disk limit on 60 machines, and 1.27x on 498 |
+| Reruns for slow sources after a loss | In the run with the early kill, the maps ended at 24.1 s, and such reruns went on until 32.1 s, with the machines 87% idle afterwards | Find why those sources were judged slow |
+| Syncing small files | 250 to 280 slot-seconds, and 0.6 to 0.8 s for the commit | Fewer NameNode calls for each file |
