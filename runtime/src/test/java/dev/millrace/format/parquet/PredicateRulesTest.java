@@ -55,6 +55,27 @@ class PredicateRulesTest {
         .anyMatch(row -> row.startsWith("--where: column day"));
   }
 
+  /** A job that is submitted over HTTP has no {@link ColumnCheck}. */
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "json"})
+  void aLiteralOfTheWrongTypeMakesBadRecordsWithoutTheClientsCheck(String format) throws Exception {
+    Path partition = Files.createDirectory(directory.resolve("dt=2027-01-05"));
+    fixture.execute(
+        "COPY (SELECT 1 AS row_id, 'x' AS name, DATE '2027-01-05' AS day) TO '%s/a.%s'"
+            .formatted(partition, format));
+
+    for (String predicate :
+        List.of(
+            "name = 5", "name", "name > DATE '2027-01-05'", "day = 20270105", "dt = 20270105")) {
+      assertThat(readRows("", predicate))
+          .as(predicate)
+          .singleElement()
+          .asString()
+          .startsWith("--where: ");
+    }
+    assertThat(readRows("", "name = 5 AND row_id = 2")).isEmpty();
+  }
+
   @Test
   void readsDirectoriesAsColumns() throws IOException {
     writeFile("dt=2027-01-05/hour=05/a.csv", "row_id\n1\n");

@@ -11,6 +11,7 @@ import dev.millrace.storage.file.FileStorage;
 import dev.millrace.storage.routing.RoutingStorage;
 import dev.millrace.table.commit.OutputPathChecker;
 import dev.millrace.table.listing.InputLister;
+import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -234,17 +235,7 @@ class TableFormatsTest {
   void refusesADeniedMarkerOnlyAtTheRootOfATablesLayout(
       String grantedPrefix, String partition, boolean isRefused) throws IOException {
     StoragePath granted = StoragePath.parse("s3://bucket/" + grantedPrefix);
-    InvocationHandler policy =
-        (_, method, arguments) -> {
-          if (!((StoragePath) arguments[0]).startsWith(granted)) {
-            throw StorageException.createPermissionError("403", null);
-          }
-          return method.getName().equals("exists") ? false : Optional.empty();
-        };
-    var storage =
-        (FileSystem)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {FileSystem.class}, policy);
+    FileSystem storage = createRestrictedStorage(granted);
     var tables = new TableFormats();
     tables.addFile(granted.resolve(partition + "/a.parquet"));
 
@@ -254,6 +245,40 @@ class TableFormatsTest {
     } else {
       tables.checkNoTable(storage, Set.of());
     }
+  }
+
+  /** Hudi's date partitions have no {@code COLUMN=}, and its marker is {@code table/.hoodie}. */
+  @Test
+  @ExpectedFailure(bug = "denied-marker-hides-table", message = "Expecting code to raise")
+  void refusesADeniedMarkerAboveUnnamedPartitions() throws IOException {
+    StoragePath granted = StoragePath.parse("s3://bucket/table/2027");
+    var tables = new TableFormats();
+
+    assertThatThrownBy(
+            () -> {
+              for (String instant : List.of("20270107010000000", "20270108010000000")) {
+                tables.addFile(
+                    granted.resolve(
+                        "01/07/0b6f1c52-3c1e-4f0a-9d55-6a1f1f0f8a01-0_0-1-2_%s.parquet"
+                            .formatted(instant)));
+              }
+              tables.checkNoTable(createRestrictedStorage(granted), Set.of());
+            })
+        .hasMessageContaining("a table of");
+  }
+
+  /** Returns storage that has no marker below {@code granted}, and denies every other path. */
+  private FileSystem createRestrictedStorage(StoragePath granted) {
+    InvocationHandler policy =
+        (_, method, arguments) -> {
+          if (!((StoragePath) arguments[0]).startsWith(granted)) {
+            throw StorageException.createPermissionError("403", null);
+          }
+          return method.getName().equals("exists") ? false : Optional.empty();
+        };
+    return (FileSystem)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {FileSystem.class}, policy);
   }
 
   private List<InputFile> listFiles(String input) throws IOException {
