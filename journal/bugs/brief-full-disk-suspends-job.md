@@ -8,6 +8,6 @@ Found by a model testing the cluster.
 
 **Fix.** It also ends when the free space exceeds twice what was free or held by map outputs at its start. That threshold at least doubles with each such resumption. Copying stays off for the jobs that were active.
 
-**Test.** `LastingFaultTest.aSuspendedJobResumesWhenAnotherProcessFreesTheDisks`.
+**Test.** `LastingFaultTest.aBlockedJobResumesWhenAnotherProcessFreesTheDisks`.
 
 **Cost.** The job still repeats its maps.

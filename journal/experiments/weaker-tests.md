@@ -50,3 +50,19 @@ A model that had not written these changes compared every changed or deleted tes
 | The time limit with a slow sender | **A regression,** with its original limit as an [expected failure](../bugs/slow-sender-delays-last-maps.md) | `DiskBoundTest.aSlowSenderKeepsTheRollupWithinAQuarterOfItsDiskLimit` |
 | Four backups win; the limit on avoided workers; `FetchQueuesTest`; reruns behind a slow link; merges that a worker starts by itself | **Justified.** Each checked a deleted mechanism. Their replacements keep the workload and check the time, the exact set of suspect workers, or the rows. The last has 20 maps in place of 520; `ScenarioIT` still merges by the real policy | `UnmeasuredLinkTest`, `HostTest`, `ScenarioIT.s2*`, `ShuffleTest` |
 | `ShuffleSimulationTest` no longer checks that merged files are deleted | **Moved.** `WorkerCore` treats a merge as it does a download, whose file `NOTHING_LEAKS` and `INVENTORY_MATCHES_FILES` check | `WorkerSimulationTest` |
+
+### After 0ca4db2a
+
+Another model compared the tests that changed after that commit. It did not run the system tests that it compared.
+
+| Test | Verdict | Tests |
+|---|---|---|
+| Two jobs that fit only in turn: storage now accepts their outputs | **Weaker, and a regression.** The original workload and assertions are back as an [expected failure](../bugs/jobs-block-each-other-on-full-disks.md). Where storage accepts, the replacement is stricter: neither job reruns a map | `LastingFaultTest.twoJobsThatFillTheDisksTogetherRunInTurnWithoutReplicas`, `twoJobsWithoutReplicasCommitOnDisksThatWereAlwaysSmall` |
+| A job behind one whose storage is unavailable: its own storage now accepts | **Weaker, and the same expected failure,** without the wait for a suspension | `aJobWithoutReplicasDoesNotWaitForTheDiskSpaceOfAJobWithoutStorage` |
+| A small job behind an oversized one: no limit of 30 s if storage refuses | **Weaker, and the same expected failure:** 113 s | `anOversizedJobWithoutReplicasYieldsTheDisks` |
+| A job resumes when the disks are freed: after 200 s in place of 60 s | **Justified.** The longer wait passes the 120 s after which a job may fail, and the other job must still run. The status now names a worker fault, not the job that holds the space | `aBlockedJobResumesWhenAnotherProcessFreesTheDisks` |
+| Replicas that fill the disks: no attempt has to fail | **Justified.** That assertion was a precondition. Replicas must now have existed, and no map may rerun | `replicasThatFillTheDisksAreDeleted` |
+| Lasting faults in the simulation: notices replaced half of the kills, and each seed meant another run | **Narrower, and restored.** The 80 seeds run with the original faults, and again with notices and evictions | `SimulationTest.jobsFinishUnderLastingFaults` |
+| A row that contradicts its directory no longer always fails the job | **Justified.** The unreleased rule changed. The replacement asserts the rows and the refusal in three formats, with and without pruning | `PredicateRulesTest.selectsByDirectoriesWithAndWithoutPruning` |
+| The Iceberg commit simulation has other schedules | **Justified.** It is unreleased, keeps its checks, and adds a fault. Each older storage fault has a probability of 1/24 in place of 1/20 | `CommitSimulationTest` |
+| A wait for the leader before the first command; missing programs; HDFS tests in `storage-tests`; helpers extracted from two tests | **As strict.** No assertion or limit changed, and a missing program now fails CI | `IsolationIT`, `ExternalPrograms`, `ShuffleTest`, `RandomSchemaTest` |

@@ -6,12 +6,18 @@ import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.model.ModelWorker;
 import dev.millrace.coordinator.core.view.JobState;
+import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.VerifyMode;
+import dev.millrace.testsupport.ExpectedFailure;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job finishes on the healthy workers, although the cause of its delay does not end. */
@@ -208,6 +214,86 @@ class LastingFaultTest {
 
     assertThat(cluster.awaitEnd(oversized).summary().failure()).contains("map output needs about");
     cluster.awaitCommit(job);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, job", "8, second"})
+  @ExpectedFailure(
+      bug = "jobs-block-each-other-on-full-disks",
+      message = "a retry after a worker fault")
+  void twoJobsThatFillTheDisksTogetherRunInTurnWithoutReplicas(
+      int priority, String expectedFirstId) {
+    ModelJob second = new ModelJob("second", 16, 1);
+    second.request.setPriority(priority);
+    submitWithoutReplicas(job);
+    cluster.runFor(priority == 8 ? 2_500 : 0);
+    submitWithoutReplicas(second);
+    JobStatus first =
+        Collections.min(
+            List.of(cluster.awaitCommit(job), cluster.awaitCommit(second)),
+            Comparator.comparing(status -> status.summary().endEpochMillis()));
+    assertThat(first.summary().id()).isEqualTo(expectedFirstId);
+    assertThat(first.attempts().reruns()).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "jobs-block-each-other-on-full-disks",
+      message = "The map output needs about")
+  void twoJobsWithoutReplicasCommitOnDisksThatWereAlwaysSmall() {
+    ModelJob second = new ModelJob("second", 16, 1);
+    cluster.workers.forEach(worker -> worker.diskCapacityBytes = 5 * job.segmentBytes);
+    cluster.runFor(1_000);
+    submitWithoutReplicas(job);
+    submitWithoutReplicas(second);
+
+    cluster.awaitCommit(job);
+    cluster.awaitCommit(second);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "jobs-block-each-other-on-full-disks",
+      message = "the small job's duration")
+  void anOversizedJobWithoutReplicasYieldsTheDisks() {
+    ModelJob oversized = new ModelJob("oversized", 40, 1);
+    cluster.workers.forEach(worker -> worker.diskCapacityBytes = 0);
+    cluster.runFor(1_000);
+    submitWithoutReplicas(oversized);
+    cluster.runFor(20_000);
+    submitWithoutReplicas(job);
+
+    assertThat(cluster.awaitCommit(job).summary().elapsedMillis())
+        .as("the small job's duration")
+        .isLessThan(30_000);
+    assertThat(cluster.awaitEnd(oversized).summary().failure()).contains("map output needs about");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "jobs-block-each-other-on-full-disks",
+      message = "a retry after a worker fault")
+  void aJobWithoutReplicasDoesNotWaitForTheDiskSpaceOfAJobWithoutStorage() {
+    ModelJob second = new ModelJob("second", 16, 1);
+    submitWithoutReplicas(job);
+    submitWithoutReplicas(second);
+    job.outcomeEditor =
+        job.outcomeEditor.andThen(
+            (_, ended) -> {
+              if (ended.getResult().hasReduce()) {
+                ended.setFailure(
+                    AttemptFailure.newBuilder().setCause(FailureCause.STORAGE_UNAVAILABLE));
+              }
+            });
+
+    cluster.awaitCommit(second);
+  }
+
+  /** Neither storage nor a peer accepts a replica of the job's map outputs. */
+  private void submitWithoutReplicas(ModelJob submitted) {
+    submitted.storageAcceptsReplicas = false;
+    submitToSmallDisks(submitted);
+    submitted.replicasSucceed = false;
   }
 
   /** The disks hold 20 map outputs in all. */

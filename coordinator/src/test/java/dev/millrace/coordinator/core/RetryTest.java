@@ -293,6 +293,24 @@ class RetryTest {
     assertThat(small.awaitCommit(single).attempts().failed()).isEqualTo(3);
   }
 
+  @Test
+  @ExpectedFailure(bug = "new-worker-hides-absent-host", message = "Map 0 failed 4 times")
+  void theLastAttemptWaitsForAnAbsentHealthyWorkerAlthoughAnotherJoinsAcrossAFailover() {
+    ModelCluster small = ModelCluster.withWorkers(2);
+    ModelWorker healthy = small.workers.getFirst();
+    small.runFor(2_000);
+    ModelJob single = createJobThatRunsOnlyOn(healthy.id);
+    healthy.killProcess();
+    small.submitJob(single);
+    small.restartCoordinator();
+    small.addHost(1);
+    small.runFor(60_000);
+
+    healthy.restartProcess(/* keepDisk= */ true);
+
+    small.awaitCommit(single);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"WORKER_FAULT", "STORAGE_UNAVAILABLE", "PATH_NOT_SHARED"})
   void theLastAttemptOutlastsATemporaryFaultOfTheHealthyWorker(FailureCause cause) {

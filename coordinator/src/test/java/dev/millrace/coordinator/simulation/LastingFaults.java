@@ -34,6 +34,7 @@ final class LastingFaults {
   private final Map<SimulatedWorker, Integer> zones = new HashMap<>();
   private @Nullable SimulatedWorker healthyWorker;
   private boolean isOneWay;
+  private boolean hasHandovers;
 
   /**
    * Other faults can keep it from registering, and no leader waits for a worker that none has seen.
@@ -46,7 +47,8 @@ final class LastingFaults {
   }
 
   /** Requires workers that have not registered yet. */
-  void scheduleFaults() {
+  void scheduleFaults(Scenario.LastingFaultSet faultSet) {
+    hasHandovers = faultSet == Scenario.LastingFaultSet.WITH_HANDOVERS;
     healthyWorker = loop.drawElement(simulation.workers);
     isHealthyWorkerKnown = !simulation.faults.isActive();
     double brokenRate = drawShare();
@@ -54,7 +56,7 @@ final class LastingFaults {
     double churnRate = drawShare();
     long breakMillis = loop.drawBoolean(0.5) ? 0 : loop.drawMillis(500, 10_000);
     for (SimulatedWorker worker : simulation.workers) {
-      if (loop.drawBoolean(0.2)) {
+      if (hasHandovers && loop.drawBoolean(0.2)) {
         worker.freeDiskBytes = 0; // Its shuffle files are evicted.
       }
       if (worker.equals(healthyWorker)) {
@@ -118,7 +120,7 @@ final class LastingFaults {
     loop.scheduleAction(
         loop.drawMillis(lifetimeMillis / 2, lifetimeMillis),
         () -> {
-          if (worker.process.isAlive() && loop.drawBoolean(0.5)) {
+          if (hasHandovers && worker.process.isAlive() && loop.drawBoolean(0.5)) {
             worker.startDecommission(loop.drawMillis(10, 10_000), () -> replaceWorker(worker));
           } else if (worker.process.isAlive()) {
             replaceWorker(worker);

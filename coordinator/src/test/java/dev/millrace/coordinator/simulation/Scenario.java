@@ -11,7 +11,7 @@ package dev.millrace.coordinator.simulation;
  * @param pipelines whether each job is a pipeline of two published stages
  * @param upgrades how nodes change their build while jobs run
  * @param reruns whether clients repeat the IDs of committed jobs, whose hosts may have changed
- * @param lastingFaults whether {@link LastingFaults} apply
+ * @param lastingFaults which {@link LastingFaults} apply
  * @param manyMaps whether most jobs have enough maps for their outputs to be merged
  */
 record Scenario(
@@ -26,7 +26,7 @@ record Scenario(
     boolean pipelines,
     Upgrades upgrades,
     boolean reruns,
-    boolean lastingFaults,
+    LastingFaultSet lastingFaults,
     boolean manyMaps) {
   Scenario(
       long seed,
@@ -48,7 +48,7 @@ record Scenario(
         false,
         Upgrades.NONE,
         false,
-        false,
+        LastingFaultSet.NONE,
         false);
   }
 
@@ -56,6 +56,13 @@ record Scenario(
     NONE,
     OTHER_TASK_CODE,
     SAME_TASK_CODE
+  }
+
+  enum LastingFaultSet {
+    NONE,
+    WITHOUT_HANDOVERS,
+    /** Some workers also decommission, or evict their shuffle files to storage. */
+    WITH_HANDOVERS
   }
 
   enum StepFault {
@@ -99,6 +106,10 @@ record Scenario(
         manyMaps);
   }
 
+  boolean hasLastingFaults() {
+    return lastingFaults != LastingFaultSet.NONE;
+  }
+
   /** Multiplies the number of maps, and so the time that one slow worker needs for them. */
   int getMapFactor() {
     return manyMaps ? 60 : largeJobs ? 10 : 1;
@@ -119,7 +130,7 @@ record Scenario(
   }
 
   /** Has 2 to 12 workers. Every other seed has no faults but the lasting ones. */
-  static Scenario withLastingFaults(long seed) {
+  static Scenario withLastingFaults(long seed, LastingFaultSet faultSet) {
     int workerCount = 2 + Math.floorMod(seed, 11);
     return new Scenario(
         seed,
@@ -133,7 +144,7 @@ record Scenario(
         false,
         Upgrades.NONE,
         false,
-        true,
+        faultSet,
         false);
   }
 
@@ -156,7 +167,7 @@ record Scenario(
         false,
         Upgrades.NONE,
         false,
-        false,
+        LastingFaultSet.NONE,
         true);
   }
 

@@ -72,11 +72,11 @@ final class SimulatedJob {
     taskMillis = loop.drawMillis(scenario.largeJobs() ? 1_000 : 20, 1_500);
     slotsPerTask = scenario.contended() ? loop.drawElement(simulation.workers).slotCount : 1;
     extraOutputBytes = scenario.largeJobs() ? 1 << 20 : 0;
-    nondeterministic = loop.drawBoolean(0.25) && !scenario.lastingFaults();
+    nondeterministic = loop.drawBoolean(0.25) && !scenario.hasLastingFaults();
     alwaysFailing = loop.drawBoolean(0.05);
-    meetsLastingFaults = scenario.lastingFaults();
+    meetsLastingFaults = scenario.hasLastingFaults();
     skipsRecords = loop.drawBoolean(0.2);
-    failureRate = scenario.lastingFaults() ? 0 : loop.drawRate(0.4);
+    failureRate = scenario.hasLastingFaults() ? 0 : loop.drawRate(0.4);
     failureCounts = new int[mapCount + reducerCount];
     StoragePath input = StoragePath.parse("/input/" + id);
     simulation.files.createUserFile(input, new byte[mapCount]);
@@ -109,7 +109,7 @@ final class SimulatedJob {
             .setPriority(loop.random.nextInt(3))
             .setMaxAttempts(MAX_ATTEMPTS)
             .setTaskMemoryBytes(
-                scenario.lastingFaults() ? 0 : slotsPerTask * SimulatedWorker.SLOT_MEMORY_BYTES)
+                scenario.hasLastingFaults() ? 0 : slotsPerTask * SimulatedWorker.SLOT_MEMORY_BYTES)
             .setVerify(
                 loop.drawElement(
                     List.of(

@@ -61,8 +61,8 @@ final class Simulation {
               this, "worker" + index, "host-worker" + index % scenario.hostCount()));
       workersById.put(workers.getLast().id, workers.getLast());
     }
-    if (scenario.lastingFaults()) {
-      lastingFaults.scheduleFaults();
+    if (scenario.hasLastingFaults()) {
+      lastingFaults.scheduleFaults(scenario.lastingFaults());
     }
     int jobCount = scenario.randomFaults() ? 1 + loop.random.nextInt(4) : 1;
     for (int index = 0; index < jobCount; index++) {

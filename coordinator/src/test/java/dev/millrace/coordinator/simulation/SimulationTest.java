@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
@@ -83,7 +84,7 @@ class SimulationTest {
                 isPipeline,
                 Scenario.Upgrades.NONE,
                 hasReruns,
-                false,
+                Scenario.LastingFaultSet.NONE,
                 false);
     Simulation faultFree = runScenario(createScenario.apply(Scenario.StepFault.NONE, -1));
     assertThat(faultFree.eventCounts).containsKeys(expectedEvents.split(";", -1));
@@ -194,23 +195,25 @@ class SimulationTest {
         .containsKeys("reads of merged files", "reads of replicas in storage", "jobs COMMITTED");
   }
 
-  @Test
-  void jobsFinishUnderLastingFaults() {
+  @ParameterizedTest
+  @EnumSource(names = {"WITHOUT_HANDOVERS", "WITH_HANDOVERS"})
+  void jobsFinishUnderLastingFaults(Scenario.LastingFaultSet faultSet) {
     Set<String> events =
         LongStream.rangeClosed(1, Long.getLong("simulation.seedCount", 80))
             .parallel()
-            .mapToObj(seed -> runScenario(Scenario.withLastingFaults(seed)))
+            .mapToObj(seed -> runScenario(Scenario.withLastingFaults(seed, faultSet)))
             .flatMap(simulation -> simulation.eventCounts.keySet().stream())
             .collect(Collectors.toSet());
 
     assertThat(events)
         .contains(
-            "released workers",
             "lasting USER_CODE",
             "lasting MEMORY_LIMIT",
             "lasting WORKER_FAULT",
             "partitions",
             "replaced workers");
+    assertThat(events.contains("released workers"))
+        .isEqualTo(faultSet == Scenario.LastingFaultSet.WITH_HANDOVERS);
   }
 
   @Test
