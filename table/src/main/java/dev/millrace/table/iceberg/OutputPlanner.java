@@ -26,6 +26,7 @@ import org.apache.iceberg.catalog.SupportsNamespaces;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 
@@ -37,6 +38,13 @@ record OutputPlanner(Catalog catalog, TableUri uri, TableOutput request) {
     BaseTable table = Catalogs.findTable(catalog, uri).orElse(null);
     if (table == null) {
       return Optional.of(addLocations(request.toBuilder(), stageTable()).build());
+    }
+    // A REST request names its parent snapshot, which a rollback restores after an abort. Only the
+    // sequence numbers of later formats then still reject it.
+    if (table.operations().current().formatVersion() == 1 && !(catalog instanceof JdbcCatalog)) {
+      throw new StorageException(
+          "Table %s has format 1, in which a REST catalog cannot reject an aborted commit; set its format-version to 2"
+              .formatted(uri));
     }
     if (!isRerun) {
       TableCommit.checkJobIdUnused(table.operations().current(), uri, request);

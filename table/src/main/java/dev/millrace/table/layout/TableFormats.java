@@ -67,12 +67,19 @@ public final class TableFormats {
   private static final Pattern DUCKLAKE_FILE =
       Pattern.compile("ducklake-[-0-9a-f]{36}.*\\.parquet");
 
+  /** A file group's ID, a write token and the commit's time. */
+  private static final Pattern HUDI_FILE =
+      Pattern.compile("[^_]+_\\d+-\\d+-\\d+_\\d{14,17}\\.(parquet|orc)");
+
   /** A directory that is a table if it has the marker. */
   private record Candidate(StoragePath root, Marker marker) {}
 
   private final Set<Candidate> candidates = new LinkedHashSet<>();
 
-  /** The directories below which a file lies as in a table: in partitions, or in {@code data}. */
+  /**
+   * The directories below which a file lies as in a table: in partitions, in {@code data}, or
+   * anywhere under a name of Hudi's.
+   */
   private final Set<StoragePath> likelyRoots = new HashSet<>();
 
   private final Map<StoragePath, String> transactionsByDirectory = new HashMap<>();
@@ -188,8 +195,12 @@ public final class TableFormats {
     }
     // The subdirectories of these formats can have any name.
     boolean isText = TEXT_FILE.matcher(name).find();
+    boolean hasHudiName = HUDI_FILE.matcher(name).matches();
     for (StoragePath ancestor = directory; !ancestor.isRoot(); ancestor = ancestor.getParent()) {
       checkNoHiveDirectory(ancestor, name);
+      if (hasHudiName) {
+        likelyRoots.add(ancestor);
+      }
       if (!isText && candidates.add(new Candidate(ancestor, DELTA))) {
         candidates.add(new Candidate(ancestor, HUDI));
         candidates.add(new Candidate(ancestor, ICEBERG));

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.protocol.message.TableOutput;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.table.StorageResult;
 import dev.millrace.table.catalog.TableUri;
 import dev.millrace.table.catalog.WriteMode;
-import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -55,19 +55,34 @@ class RestFenceTest {
     assertRefusedAfterRollback(formatVersion);
   }
 
+  /** The server's handler would accept that request, because format 1 has no sequence numbers. */
   @Test
-  @ExpectedFailure(bug = "rollback-removes-rest-fence", message = "Expecting code to raise")
-  void refusesAFencedRequestAfterARollbackInFormat1() throws IOException {
-    assertRefusedAfterRollback(1);
+  void refusesAJobForATableOfFormat1() throws IOException {
+    createTable(1);
+    var restCatalog =
+        (Catalog)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Catalog.class},
+                (_, _, _) -> lake.loadTable());
+    var planner =
+        new OutputPlanner(
+            restCatalog, TableUri.parse(TestLake.TABLE_URI), TableOutput.getDefaultInstance());
+
+    assertThatThrownBy(() -> planner.planOutput(false)).hasMessageContaining("format-version to 2");
   }
 
-  private void assertRefusedAfterRollback(int formatVersion) throws IOException {
+  private void createTable(int formatVersion) {
     var schema = new Schema(Types.NestedField.optional(1, "day", Types.IntegerType.get()));
     lake.catalog.createTable(
         TestLake.TABLE,
         schema,
         PartitionSpec.builderFor(schema).identity("day").build(),
         Map.of("format-version", String.valueOf(formatVersion)));
+  }
+
+  private void assertRefusedAfterRollback(int formatVersion) throws IOException {
+    createTable(formatVersion);
     lake.appendFile("old", 1);
     long baseId = lake.loadTable().currentSnapshot().snapshotId();
     JobPlan plan = lake.assembleJob(TestLake.createRequest("new", WriteMode.APPEND, ""), 1);

@@ -11,7 +11,6 @@ import dev.millrace.storage.file.FileStorage;
 import dev.millrace.storage.routing.RoutingStorage;
 import dev.millrace.table.commit.OutputPathChecker;
 import dev.millrace.table.listing.InputLister;
-import dev.millrace.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -249,7 +248,6 @@ class TableFormatsTest {
 
   /** Hudi's date partitions have no {@code COLUMN=}, and its marker is {@code table/.hoodie}. */
   @Test
-  @ExpectedFailure(bug = "denied-marker-hides-table", message = "Expecting code to raise")
   void refusesADeniedMarkerAboveUnnamedPartitions() throws IOException {
     StoragePath granted = StoragePath.parse("s3://bucket/table/2027");
     var tables = new TableFormats();
