@@ -2,8 +2,9 @@
 
 Each FAULT belongs to one job: "none", or steps joined by "+". A step is ACTION:SHARE:SECONDS, and hits
 that seeded share of the workers at that time after the job's start. ACTION is kill, term or
-silence (SIGSTOP). The step leader:SECONDS kills the leading coordinator. --restart runs before the
-next job on each host that lost a process. Run it as root.
+silence (SIGSTOP). The share "zone" is one of three zones, and a worker's zone is its index modulo 3.
+The step leader:SECONDS kills the leading coordinator. --restart runs before the next job on each
+host that lost a process. Run it as root.
 """
 
 import argparse
@@ -23,6 +24,7 @@ from pathlib import Path
 SAMPLE_INTERVAL_SECONDS = 0.25
 EVICTION_LEAD_SECONDS = 3
 RESTART_LEAD_SECONDS = 9
+ZONE_COUNT = 3
 SIGNALS = {"kill": signal.SIGKILL, "term": signal.SIGTERM, "silence": signal.SIGSTOP, "leader": signal.SIGKILL}
 
 
@@ -107,6 +109,7 @@ def main() -> None:
     parser.add_argument("--worker", type=int, nargs=2, metavar=("INDEX", "COUNT"))
     parser.add_argument("--coordinator", nargs=2, metavar=("URL", "CERTIFICATE"), help="URL succeeds only on the leader")
     parser.add_argument("--tunnel-process", default="", help="a process whose CPU time counts as networking")
+    parser.add_argument("--notice", type=float, default=25, help="seconds from SIGTERM to SIGKILL")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     end_seconds = options.start + options.period * len(options.faults) - RESTART_LEAD_SECONDS
@@ -127,13 +130,19 @@ def main() -> None:
             else:
                 index, count = options.worker or (-1, 0)
                 draw = random.Random(f"{options.seed} {job_index} {values}")
-                is_victim = index in draw.sample(range(count), round(count * float(values[0])))
+                if values[0] == "zone":
+                    is_victim = index in range(draw.randrange(ZONE_COUNT), count, ZONE_COUNT)
+                else:
+                    is_victim = index in draw.sample(range(count), round(count * float(values[0])))
             if is_victim and not victims:
                 sleep_until(job_start + float(values[-1]))
                 victims = open_process_tree(int(options.pid_file.read_text()))
                 send_signal(victims[:1] if action == "term" else victims, SIGNALS[action])
                 with open(f"{options.records}.faults", "a") as log:
                     print(json.dumps({"action": action, "epochMillis": int(time.time() * 1000)}), file=log)
+                if action == "term":
+                    sleep_until(min(time.time() + options.notice, job_start + options.period - RESTART_LEAD_SECONDS))
+                    send_signal(victims, signal.SIGKILL)
         if victims:
             sleep_until(job_start + options.period - RESTART_LEAD_SECONDS)
             send_signal(victims, signal.SIGKILL)
