@@ -102,6 +102,7 @@ def main() -> None:
     parser.add_argument("--millrace", action="append", help="a bin/millrace; repeat it to alternate builds")
     parser.add_argument("--comet", action="store_true", help="also run Spark with Comet; see peers/comet/serve")
     parser.add_argument("--comet-option", action="append", default=[], metavar="-DNAME=VALUE")
+    parser.add_argument("--off-loopback", action="store_true", help="compress and encrypt the shuffle, as between machines")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--repeats", type=int, default=0, help="runs of the same job after each first job")
     parser.add_argument("--cluster-options", default="", help="for millrace cluster start")
@@ -110,6 +111,9 @@ def main() -> None:
     parser.add_argument("--profile", type=os.path.abspath, help="a directory for each job's collapsed stacks and status")
     parser.add_argument("--profiler", default=os.environ.get("ASYNC_PROFILER"), help="libasyncProfiler.so")
     options = parser.parse_args()
+    if options.off_loopback:
+        options.cluster_options += " --set worker.off-loopback=true"
+        options.comet_option.append("-Dspark.io.encryption.enabled=true")
     if options.profile:
         if not options.profiler:
             parser.error("--profile needs --profiler")

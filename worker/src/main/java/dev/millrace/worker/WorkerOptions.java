@@ -31,6 +31,7 @@ public record WorkerOptions(
     int advertisedPort,
     List<String> executorOptions,
     Optional<Boolean> warmsUp,
+    boolean forcesOffLoopback,
     boolean isolatesUsers,
     int minUserId) {
 
@@ -68,6 +69,7 @@ public record WorkerOptions(
             .map(text -> List.of(text.strip().split("\\s+", -1)))
             .orElse(List.of()),
         config.find(ConfigKeys.WORKER_WARM_UP),
+        config.get(ConfigKeys.WORKER_OFF_LOOPBACK),
         config.get(ConfigKeys.ISOLATE_USERS),
         config.get(ConfigKeys.MIN_USER_ID));
   }

@@ -47,7 +47,7 @@ public final class WorkerServer implements AutoCloseable {
 
   /** Recovers the data directory, starts the executors, and starts looking for the leader. */
   public static WorkerServer start(WorkerOptions options, ClusterKeys keys) throws IOException {
-    boolean isOffLoopback = isOffLoopback(options);
+    boolean isOffLoopback = isOffLoopback(options) || options.forcesOffLoopback();
     DataDirectories disks = DataDirectories.open(options.dataDirectories());
     ShuffleServer shuffleServer;
     UserDirectories userDirectories = null;

@@ -140,6 +140,13 @@ public final class ConfigKeys {
   public static final ConfigKey<Boolean> WORKER_WARM_UP =
       registerKey(ofFlag("worker.warm-up", null));
 
+  /**
+   * Whether a worker on loopback compresses and encrypts its shuffle, and warms up, as it does
+   * between machines. That only costs time, so turn it on for benchmarks alone.
+   */
+  public static final ConfigKey<Boolean> WORKER_OFF_LOOPBACK =
+      registerKey(ofFlag("worker.off-loopback", "false"));
+
   private ConfigKeys() {}
 
   static Map<String, ConfigKey<?>> getKeysByName() {

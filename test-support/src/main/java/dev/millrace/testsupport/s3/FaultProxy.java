@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -65,7 +66,7 @@ public final class FaultProxy implements AutoCloseable {
   private static final int BUFFER_BYTES = 256 << 10;
   private static final String SLOW_DOWN = "<Error><Code>SlowDown</Code></Error>";
 
-  private final int serverPort;
+  private final InetSocketAddress serverAddress;
   private final @Nullable Path certificateFile;
   private final ServerSocket listener;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
@@ -73,20 +74,34 @@ public final class FaultProxy implements AutoCloseable {
   private volatile Policy policy = _ -> Fault.NONE;
 
   public FaultProxy(int serverPort) throws IOException {
-    this(serverPort, ServerSocketFactory.getDefault(), null);
+    this(createLoopbackAddress(serverPort), 0, ServerSocketFactory.getDefault(), null);
   }
 
   /** Serves TLS with a new certificate, whose files go into {@code directory}. */
   public static FaultProxy startWithTls(int serverPort, Path directory) throws Exception {
-    var certificate = new LoopbackCertificate(directory);
-    return new FaultProxy(serverPort, certificate.createFactory(), certificate.getPemFile());
+    return startWithTls(createLoopbackAddress(serverPort), 0, directory);
   }
 
-  private FaultProxy(int serverPort, ServerSocketFactory factory, @Nullable Path certificateFile)
+  static FaultProxy startWithTls(InetSocketAddress serverAddress, int port, Path directory)
+      throws Exception {
+    var certificate = new LoopbackCertificate(directory);
+    return new FaultProxy(
+        serverAddress, port, certificate.createFactory(), certificate.getPemFile());
+  }
+
+  private static InetSocketAddress createLoopbackAddress(int port) {
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+  }
+
+  private FaultProxy(
+      InetSocketAddress serverAddress,
+      int port,
+      ServerSocketFactory factory,
+      @Nullable Path certificateFile)
       throws IOException {
-    this.serverPort = serverPort;
+    this.serverAddress = serverAddress;
     this.certificateFile = certificateFile;
-    listener = factory.createServerSocket(0, 1_024, InetAddress.getLoopbackAddress());
+    listener = factory.createServerSocket(port, 1_024, InetAddress.getLoopbackAddress());
     Thread.ofPlatform().daemon().start(this::acceptConnections);
   }
 
@@ -144,7 +159,7 @@ public final class FaultProxy implements AutoCloseable {
 
   private void serveConnection(Socket client) {
     try (client;
-        var server = new Socket(InetAddress.getLoopbackAddress(), serverPort)) {
+        var server = new Socket(serverAddress.getAddress(), serverAddress.getPort())) {
       client.setTcpNoDelay(true);
       server.setTcpNoDelay(true);
       var requests = new BufferedInputStream(client.getInputStream());
