@@ -19,10 +19,12 @@ import dev.millrace.systemtests.workload.RandomClients;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each fault alone, in a known phase, beside concurrent jobs. */
+@Order(1)
 class SingleFaultIT extends OwnClusterTestBase {
   private static final long WORKER_DISK_BYTES = 2L << 30;
   private static final int CLIENT_COUNT = 2;

@@ -23,10 +23,12 @@ import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A local cluster whose log, artifacts and input are on SeaweedFS. */
+@Order(1)
 class S3ClusterIT {
   private static final StoragePath BUCKET = StoragePath.parse("s3://millrace");
   private static final Map<String, String> ENVIRONMENT = new HashMap<>();

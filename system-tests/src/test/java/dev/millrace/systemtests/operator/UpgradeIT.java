@@ -14,11 +14,13 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts a cluster on the state directories of releases 0.1.0 to 0.4.0. */
+@Order(1)
 class UpgradeIT {
   private static final Map<Integer, String> VALID_TOKENS_BY_VERSION =
       Map.of(
