@@ -12,6 +12,11 @@ public final class ShuffleFiles {
   /** Starts the name of each replica in a job's attempt directory. */
   public static final String STORAGE_NAME_PREFIX = "shuffle-";
 
+  /**
+   * A source reads a whole replica before it serves any, which for more only a failure justifies.
+   */
+  public static final long MAX_HEDGED_STORAGE_BYTES = 32 << 20;
+
   private ShuffleFiles() {}
 
   /** Returns a builder that has only the name {@code id}. */
@@ -52,6 +57,11 @@ public final class ShuffleFiles {
     return entry.hasShuffleFile()
         ? entry.getShuffleFile()
         : describeOutput(entry.getAttempt(), entry.getResult().getMap());
+  }
+
+  /** The available worker with the lowest rank reads the replica for all reducers. */
+  public static long computeReaderRank(String workerId, long storageId) {
+    return MapFingerprint.computeTerm(workerId.hashCode(), storageId) >>> Integer.SIZE;
   }
 
   public static String formatStorageName(long storageId) {

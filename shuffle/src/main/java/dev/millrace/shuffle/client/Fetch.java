@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One request to one source. One thread runs it; any thread may observe or abort it. */
 final class Fetch {
+  private static final long MIN_OVERDUE_WAIT_MILLIS = 1_500;
+  private static final long MIN_DOWNLOAD_BYTES_PER_MILLI = 2_000;
+
   private final ShuffleSource source;
   private final FetchRequest request;
   private final List<FileChoice> files;
@@ -109,6 +112,14 @@ final class Fetch {
   /** Returns false while the reducer itself causes the delay, for example by spilling. */
   boolean isWaitingForSource() {
     return waitTimer.isWaiting();
+  }
+
+  /** Returns whether the source has waited for storage longer than its largest file explains. */
+  boolean isSourceWaitOverdue() {
+    long waitMillis = TimeUnit.NANOSECONDS.toMillis(waitTimer.getSourceWaitNanos());
+    return waitMillis > MIN_OVERDUE_WAIT_MILLIS
+        && request.getFilesList().stream()
+            .allMatch(file -> waitMillis > file.getLength() / MIN_DOWNLOAD_BYTES_PER_MILLI);
   }
 
   long getWaitNanos() {

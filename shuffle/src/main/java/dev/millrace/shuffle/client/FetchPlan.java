@@ -3,6 +3,7 @@ package dev.millrace.shuffle.client;
 import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.protocol.message.ShuffleSource;
 import dev.millrace.shuffle.client.LocationTable.ListedFile;
+import dev.millrace.shuffle.client.LocationTable.ListedSource;
 import dev.millrace.shuffle.transport.ShuffleLimits;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,7 +33,7 @@ final class FetchPlan {
   private final List<SourceState> additionalConnections = new ArrayList<>();
   private final FileChooser chooser;
   private int appliedChangeCount;
-  private int appliedDepartureCount;
+  private int appliedSourceCount;
   private long batchEndTick;
   private int fetchedCount;
   private long fetchedBytes;
@@ -70,8 +71,14 @@ final class FetchPlan {
     if (batchEndTick <= tick) {
       batchEndTick = tick + batchingTicks;
     }
-    for (; appliedDepartureCount < locations.getDepartedSources().size(); appliedDepartureCount++) {
-      reviewFiles(getSource(locations.getDepartedSources().get(appliedDepartureCount).id));
+    for (; appliedSourceCount < locations.getChangedSources().size(); appliedSourceCount++) {
+      ListedSource listed = locations.getChangedSources().get(appliedSourceCount);
+      SourceState source = getSource(listed.id);
+      if (listed.isSilent && !listed.hasLeft) {
+        degradeSource(source, SourceState.Health.LATE);
+      } else {
+        reviewFiles(source);
+      }
     }
     List<ListedFile> changedFiles = locations.getChangedFiles();
     for (; appliedChangeCount < changedFiles.size(); appliedChangeCount++) {

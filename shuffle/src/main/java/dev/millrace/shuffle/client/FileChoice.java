@@ -1,12 +1,12 @@
 package dev.millrace.shuffle.client;
 
+import dev.millrace.protocol.ShuffleFiles;
 import dev.millrace.protocol.message.ShuffleFileInfo;
 import dev.millrace.shuffle.client.LocationTable.ListedFile;
 import dev.millrace.shuffle.client.LocationTable.ListedSource;
 
 /** A reducer's decision to fetch one file from one source. Compared by identity. */
 final class FileChoice {
-  private static final long MAX_HEDGED_STORAGE_BYTES = 32 << 20;
 
   final ListedFile file;
   final ListedSource listedSource;
@@ -48,8 +48,7 @@ final class FileChoice {
         : file.info.toBuilder().setStorageId(storageId).build();
   }
 
-  /** A source must read the whole replica first, which for a large one only a failure justifies. */
   static int getStorageCost(ListedFile file) {
-    return file.info.getLength() <= MAX_HEDGED_STORAGE_BYTES ? 1 : 3;
+    return file.info.getLength() <= ShuffleFiles.MAX_HEDGED_STORAGE_BYTES ? 1 : 3;
   }
 }

@@ -1,6 +1,6 @@
 package dev.millrace.shuffle.client;
 
-import dev.millrace.protocol.MapFingerprint;
+import dev.millrace.protocol.ShuffleFiles;
 import dev.millrace.shuffle.client.LocationTable.ListedFile;
 import dev.millrace.shuffle.client.LocationTable.ListedSource;
 import java.util.Arrays;
@@ -150,9 +150,12 @@ final class FileChooser {
         best = selectBetter(best, new FileChoice(file, listed, sourcesById.apply(listed.id), 0));
       }
     }
+    // Finding the reader takes a pass over all sources. Only a larger file wins a tie.
     boolean mayUseStorage =
         file.info.getStorageId() != 0
-            && (best == null || best.getCost() >= FileChoice.getStorageCost(file));
+            && (best == null
+                || best.getCost()
+                    >= FileChoice.getStorageCost(file) + (best.file.equals(file) ? 1 : 0));
     ListedSource reader = mayUseStorage ? findStorageReader(file) : null;
     return reader == null
         ? best
@@ -176,11 +179,12 @@ final class FileChooser {
     int ignoredCost = 4 * goodCount < live.size() ? SourceState.Health.LATE.cost : 0;
     for (ListedSource listed : live) {
       SourceState source = sourcesById.apply(listed.id);
-      long hash =
-          MapFingerprint.computeTerm(
-              source.source.getWorkerId().hashCode(), file.info.getStorageId());
+
       long cost = Math.max(source.getCost(), ignoredCost);
-      long rank = (cost << Integer.SIZE) + (hash >>> Integer.SIZE);
+      long rank =
+          (cost << Integer.SIZE)
+              + ShuffleFiles.computeReaderRank(
+                  source.source.getWorkerId(), file.info.getStorageId());
       if (rank < bestRank) {
         best = listed;
         bestRank = rank;

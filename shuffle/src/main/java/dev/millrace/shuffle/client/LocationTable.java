@@ -22,6 +22,7 @@ public final class LocationTable {
   static final class ListedSource {
     final int id;
     boolean hasLeft;
+    boolean isSilent;
 
     private ListedSource(int id) {
       this.id = id;
@@ -46,7 +47,7 @@ public final class LocationTable {
   private final List<ListedSource> listedSources = new ArrayList<>();
   private final List<List<ListedFile>> filesByMap;
   private final List<ListedFile> changedFiles = new ArrayList<>();
-  private final List<ListedSource> departedSources = new ArrayList<>();
+  private final List<ListedSource> changedSources = new ArrayList<>();
   private int listedEntryCount;
   private int listedMapCount;
   private boolean fetchEagerly;
@@ -77,7 +78,7 @@ public final class LocationTable {
   /** Forgets every location, because a new connection to a coordinator starts a new list. */
   public synchronized void resetList() {
     listedSources.forEach(source -> source.hasLeft = true);
-    departedSources.addAll(listedSources);
+    changedSources.addAll(listedSources);
     listedSources.clear();
     changedFiles.forEach(file -> file.info = file.info.toBuilder().clearStorageId().build());
     listedEntryCount = 0;
@@ -105,9 +106,9 @@ public final class LocationTable {
     return filesByMap.get(mapIndex);
   }
 
-  /** Returns every source that has ever left the list, in order. */
-  List<ListedSource> getDepartedSources() {
-    return departedSources;
+  /** Returns the source of every departure and every change of silence, in order. */
+  List<ListedSource> getChangedSources() {
+    return changedSources;
   }
 
   List<ListedSource> getListedSources() {
@@ -129,8 +130,11 @@ public final class LocationTable {
       file.sources = sources;
       changedFiles.add(file);
     } else {
-      sources.forEach(source -> source.hasLeft = true);
-      departedSources.addAll(sources);
+      for (ListedSource source : sources) {
+        source.hasLeft = !entry.hasIsSilent();
+        source.isSilent = entry.getIsSilent();
+      }
+      changedSources.addAll(sources);
     }
   }
 

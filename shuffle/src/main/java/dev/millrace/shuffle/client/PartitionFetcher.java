@@ -296,7 +296,8 @@ public final class PartitionFetcher implements AutoCloseable {
     source.isStalled = source.silentTicks >= silencePolicy.getStallTicks();
     if (source.isStalled) {
       stalledCount++;
-    } else if (transfers.isSlow(receivedBytes, fetch.getWaitNanos())) {
+    } else if (transfers.isSlow(receivedBytes, fetch.getWaitNanos())
+        || fetch.isSourceWaitOverdue()) {
       slowCount++;
     } else {
       return;

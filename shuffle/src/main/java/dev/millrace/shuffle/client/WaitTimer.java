@@ -13,9 +13,11 @@ final class WaitTimer {
   private long finishedWaitNanos;
   private boolean isWaiting = true;
   private volatile boolean isSourceWaiting;
+  private volatile long partStartNanos;
 
   /** Reads the position of a part, and leaves out the waits that the source announces before it. */
   int readAfterSourceWaits(DataInputStream input) throws IOException {
+    partStartNanos = System.nanoTime();
     int position = input.readInt();
     while (position == ShuffleLimits.SOURCE_WAIT_POSITION) {
       isSourceWaiting = true;
@@ -23,6 +25,13 @@ final class WaitTimer {
     }
     isSourceWaiting = false;
     return position;
+  }
+
+  /**
+   * Returns for how long the next part has been awaited if the source has announced a wait, or 0.
+   */
+  long getSourceWaitNanos() {
+    return isSourceWaiting ? System.nanoTime() - partStartNanos : 0;
   }
 
   synchronized void startWaiting() {

@@ -142,7 +142,6 @@ record FetchHandler(
       read.handle((_, _) -> true)
           .completeOnTimeout(false, WAIT_ANNOUNCEMENT_MILLIS, TimeUnit.MILLISECONDS)
           .join();
-      outputs.getStorageReplicas().checkProgress();
     }
     if (read.isCompletedExceptionally()) {
       Throwable failure = read.exceptionNow();

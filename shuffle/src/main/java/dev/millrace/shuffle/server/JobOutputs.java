@@ -79,7 +79,7 @@ public final class JobOutputs {
     return files.getOrDefault(key, Optional.empty()).orElse(null);
   }
 
-  StorageReplicas getStorageReplicas() {
+  public StorageReplicas getStorageReplicas() {
     return storageReplicas;
   }
 

@@ -6,6 +6,8 @@ import dev.millrace.protocol.message.ShuffleFileInfo;
 import dev.millrace.shuffle.disk.DaemonThreads;
 import dev.millrace.shuffle.segment.PartitionRange;
 import dev.millrace.shuffle.segment.ShuffleFile;
+import dev.millrace.storage.FileRange;
+import dev.millrace.storage.InputFile;
 import dev.millrace.storage.ObjectStore;
 import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StoragePath;
@@ -18,11 +20,14 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +38,9 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class StorageReplicas {
-  /** Storage reports most outages sooner. A rerun is better than waiting for the others. */
-  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
 
   private static final int BUFFER_BYTES = 256 << 10;
+  private static final long MIN_SYNC_BYTES_PER_MILLI = 10_000;
 
   /** A replica is downloaded only while the disk has room for this many of its length. */
   private static final int MIN_FREE_FILE_COUNT = 256;
@@ -54,17 +58,23 @@ public final class StorageReplicas {
     /** Returns a local directory that is deleted with the job. */
     Path getLocalDirectory();
 
+    /** Storage reports most outages sooner. A rerun is better than waiting for the others. */
+    default Duration getSilenceTimeout() {
+      return Duration.ofSeconds(10);
+    }
+
     default long getFreeBytes() {
       return getLocalDirectory().toFile().getUsableSpace();
     }
   }
 
+  private interface Transfer<T> {
+    T run(Runnable progressListener) throws IOException;
+  }
+
   private final DefineJob definition;
   private final Access access;
   private final Map<Long, CompletableFuture<Path>> downloads = new ConcurrentHashMap<>();
-
-  /** When a download last started or received bytes. */
-  private volatile long lastProgressNanos;
 
   private volatile boolean closed;
 
@@ -73,7 +83,7 @@ public final class StorageReplicas {
     this.access = access;
     if (definition.getMapCount() >= 256) { // Loads the storage client during the first maps.
       StoragePath directory = StoragePath.parse(definition.getAttemptDirectoryUri());
-      var _ = submitTransfer(UPLOAD_THREADS, () -> access.getStorage().exists(directory));
+      var _ = submitTransfer(UPLOAD_THREADS, 0, _ -> access.getStorage().exists(directory));
     }
   }
 
@@ -81,14 +91,15 @@ public final class StorageReplicas {
   CompletableFuture<Path> uploadFile(@Nullable Path source, ShuffleFileInfo file) {
     return submitTransfer(
         UPLOAD_THREADS,
-        () -> {
+        file.getLength(),
+        progress -> {
           if (source == null) {
             throw new IOException("the worker does not have the shuffle file");
           }
           ObjectStore storage = access.getStorage();
           try (InputStream input = Files.newInputStream(source);
               StorageOutput output = storage.createFile(getPath(file))) {
-            transferBytes(input, output, file, () -> {});
+            transferBytes(input, output, file, progress);
             output.finish();
             checkOpen(); // Flat keys would otherwise outlive the deleted attempt directory.
           } catch (IOException e) {
@@ -103,10 +114,20 @@ public final class StorageReplicas {
   CompletableFuture<Path> downloadFile(ShuffleFileInfo file) {
     return downloads.computeIfAbsent(
         file.getStorageId(),
-        _ -> {
-          lastProgressNanos = System.nanoTime();
-          return submitTransfer(DOWNLOAD_THREADS, () -> writeLocalFile(file));
-        });
+        _ -> submitTransfer(DOWNLOAD_THREADS, 0, progress -> writeLocalFile(file, progress)));
+  }
+
+  /** Downloads a replica if the disk has room. After a failure, a request tries again. */
+  public void prefetchFile(ShuffleFileInfo file) {
+    if (shouldDownload(file)) {
+      CompletableFuture<Path> download = downloadFile(file);
+      var _ =
+          download.exceptionally(
+              _ -> {
+                downloads.remove(file.getStorageId(), download);
+                return null;
+              });
+    }
   }
 
   boolean shouldDownload(ShuffleFileInfo file) {
@@ -120,33 +141,23 @@ public final class StorageReplicas {
         ShuffleFile.getIndexOffset(Math.max(1, file.getMergedMapsCount()))
             + (long) range.first() * Long.BYTES;
     return submitTransfer(
-            DOWNLOAD_THREADS,
-            () -> {
-              var offsets = new long[range.count() + 1];
-              try (InputStream input = openFile(file, indexOffset)) {
-                var index = new DataInputStream(new BufferedInputStream(input));
-                for (int position = 0; position < offsets.length; position++) {
-                  offsets[position] = Long.reverseBytes(index.readLong());
-                }
-              }
-              ShuffleFile.checkOffsets(getPath(file), offsets, indexOffset, file.getLength());
-              return offsets;
-            })
-        .orTimeout(SILENCE_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+        DOWNLOAD_THREADS,
+        0,
+        _ -> {
+          var offsets = new long[range.count() + 1];
+          try (InputStream input = openFile(file, indexOffset)) {
+            var index = new DataInputStream(new BufferedInputStream(input));
+            for (int position = 0; position < offsets.length; position++) {
+              offsets[position] = Long.reverseBytes(index.readLong());
+            }
+          }
+          ShuffleFile.checkOffsets(getPath(file), offsets, indexOffset, file.getLength());
+          return offsets;
+        });
   }
 
   InputStream openFile(ShuffleFileInfo file, long offset) throws IOException {
     return access.getStorage().openFile(getPath(file), offset);
-  }
-
-  /** Fails the unfinished downloads if storage has delivered nothing for too long. */
-  void checkProgress() {
-    if (System.nanoTime() - lastProgressNanos > SILENCE_TIMEOUT.toNanos()) {
-      var failure =
-          new TimeoutException(
-              "storage has sent nothing for " + SILENCE_TIMEOUT.toSeconds() + " s");
-      downloads.values().forEach(download -> download.completeExceptionally(failure));
-    }
   }
 
   /** Makes the next request download the replica again. */
@@ -158,16 +169,24 @@ public final class StorageReplicas {
     closed = true;
   }
 
-  private Path writeLocalFile(ShuffleFileInfo file) throws IOException {
+  private Path writeLocalFile(ShuffleFileInfo file, Runnable progress) throws IOException {
     Path target = Files.createTempFile(access.getLocalDirectory(), getPath(file).getName(), "");
     try (OutputStream output = Files.newOutputStream(target);
-        InputStream input = openFile(file, 0)) {
-      transferBytes(input, output, file, () -> lastProgressNanos = System.nanoTime());
+        InputStream input = openHedged(file)) {
+      transferBytes(input, output, file, progress);
       return target;
     } catch (IOException e) {
       Files.deleteIfExists(target);
       throw e;
     }
+  }
+
+  /** Unlike {@link #openFile}, the stream races a slow or dead DataNode. */
+  private InputStream openHedged(ShuffleFileInfo file) throws IOException {
+    return access
+        .getStorage()
+        .openPinnedFile(new InputFile(getPath(file), "", file.getLength(), 0))
+        .openRanges(List.of(new FileRange(0, file.getLength())));
   }
 
   private void transferBytes(
@@ -185,18 +204,49 @@ public final class StorageReplicas {
     }
   }
 
-  private <T> CompletableFuture<T> submitTransfer(Executor threads, Callable<T> transfer) {
+  /**
+   * Fails and interrupts {@code transfer} if it makes no progress for the silence timeout, plus the
+   * time to sync {@code syncedBytes}.
+   */
+  private <T> CompletableFuture<T> submitTransfer(
+      Executor threads, long syncedBytes, Transfer<T> transfer) {
+    long timeoutMillis =
+        access.getSilenceTimeout().toMillis() + syncedBytes / MIN_SYNC_BYTES_PER_MILLI;
     var result = new CompletableFuture<T>();
+    var progress = new Semaphore(0);
+    var task = new FutureTask<>(() -> runTransfer(transfer, progress, result), null);
     threads.execute(
         () -> {
-          try {
-            checkOpen();
-            result.complete(transfer.call());
-          } catch (Exception | LinkageError e) {
-            result.completeExceptionally(e);
-          }
+          Thread.startVirtualThread(() -> watchProgress(task, progress, timeoutMillis, result));
+          task.run();
         });
     return result;
+  }
+
+  private <T> void runTransfer(
+      Transfer<T> transfer, Semaphore progress, CompletableFuture<T> result) {
+    try {
+      checkOpen();
+      result.complete(transfer.run(progress::release));
+    } catch (IOException | RuntimeException | LinkageError e) {
+      result.completeExceptionally(e);
+    }
+    progress.release();
+  }
+
+  private static void watchProgress(
+      Future<?> task, Semaphore progress, long timeoutMillis, CompletableFuture<?> result) {
+    try {
+      while (!result.isDone()) {
+        if (!progress.tryAcquire(timeoutMillis, TimeUnit.MILLISECONDS)) {
+          result.completeExceptionally(
+              new TimeoutException("storage has been silent for " + timeoutMillis + " ms"));
+          task.cancel(/* mayInterruptIfRunning= */ true);
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void checkOpen() throws IOException {

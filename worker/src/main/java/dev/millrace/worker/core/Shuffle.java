@@ -8,6 +8,7 @@ import dev.millrace.protocol.message.LocationDelta;
 import dev.millrace.protocol.message.LocationHint;
 import dev.millrace.protocol.message.LocationQuery;
 import dev.millrace.protocol.message.OutputLost;
+import dev.millrace.protocol.message.PrefetchShuffleFiles;
 import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.protocol.message.WriteShuffleFile;
 import dev.millrace.shuffle.transport.Download;
@@ -37,6 +38,8 @@ public interface Shuffle {
 
   /** Writes a served file to storage. {@code callback} gets its length, or 0 after a failure. */
   void startUpload(WriteShuffleFile command, LongConsumer callback);
+
+  void prefetchFiles(PrefetchShuffleFiles command);
 
   /** Lets a worker that isolates users reach the job's replicas in storage. */
   void setStorageTokens(JobKey job, ByteString tokens);

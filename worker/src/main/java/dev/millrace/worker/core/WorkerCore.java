@@ -20,6 +20,7 @@ import dev.millrace.protocol.message.JobCredentials;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.LocationDelta;
 import dev.millrace.protocol.message.LocationHint;
+import dev.millrace.protocol.message.PrefetchShuffleFiles;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.Registered;
 import dev.millrace.protocol.message.StartAttempt;
@@ -171,6 +172,10 @@ public final class WorkerCore {
       case WRITE_SHUFFLE_FILE -> {
         WriteShuffleFile command = message.getWriteShuffleFile();
         ifJobIsDefined(command.getJob(), job -> fileWriter.startWrite(job, command));
+      }
+      case PREFETCH_SHUFFLE_FILES -> {
+        PrefetchShuffleFiles command = message.getPrefetchShuffleFiles();
+        ifJobIsDefined(command.getJob(), _ -> shuffle.prefetchFiles(command));
       }
       case LOCATION_DELTA -> {
         LocationDelta delta = message.getLocationDelta();

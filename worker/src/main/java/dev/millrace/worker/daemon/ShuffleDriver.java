@@ -10,6 +10,7 @@ import dev.millrace.protocol.message.LocationDelta;
 import dev.millrace.protocol.message.LocationHint;
 import dev.millrace.protocol.message.LocationQuery;
 import dev.millrace.protocol.message.OutputLost;
+import dev.millrace.protocol.message.PrefetchShuffleFiles;
 import dev.millrace.protocol.message.RelayRequest;
 import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.protocol.message.WriteShuffleFile;
@@ -17,6 +18,7 @@ import dev.millrace.shuffle.client.OutputDownload;
 import dev.millrace.shuffle.client.RelayClient;
 import dev.millrace.shuffle.server.JobOutputs;
 import dev.millrace.shuffle.server.ShuffleServer;
+import dev.millrace.shuffle.server.StorageReplicas;
 import dev.millrace.shuffle.transport.Download;
 import dev.millrace.shuffle.transport.ShuffleKeys;
 import dev.millrace.worker.core.LocationList;
@@ -98,6 +100,10 @@ final class ShuffleDriver implements Shuffle {
     }
   }
 
+  boolean hasJobs() {
+    return !jobs.isEmpty();
+  }
+
   ShuffleKeys getKeys(JobKey job) {
     return getJob(job).keys();
   }
@@ -139,6 +145,12 @@ final class ShuffleDriver implements Shuffle {
   public void startUpload(WriteShuffleFile command, LongConsumer callback) {
     JobOutputs outputs = getJob(command.getJob()).outputs();
     outputs.uploadFile(command.getFile(), length -> events.runEvent(() -> callback.accept(length)));
+  }
+
+  @Override
+  public void prefetchFiles(PrefetchShuffleFiles command) {
+    StorageReplicas replicas = getJob(command.getJob()).outputs().getStorageReplicas();
+    Thread.startVirtualThread(() -> command.getFilesList().forEach(replicas::prefetchFile));
   }
 
   @Override

@@ -51,6 +51,8 @@ public final class WorkerDaemon implements AutoCloseable {
   private final WorkerCore core;
   private final CoordinatorLink link;
   private final JobInstaller installer;
+  private final DaemonWarmUp warmUp = new DaemonWarmUp();
+
   private volatile boolean closed;
 
   /** Creates a daemon. {@code identity} holds the fields of a registration that never change. */
@@ -98,6 +100,10 @@ public final class WorkerDaemon implements AutoCloseable {
     Thread.ofPlatform().daemon().name("maintenance").start(this::runMaintenance);
     shuffleServer.startAccepting(shuffle::answerPeer);
     link.start(coordinators, keys);
+    if (launcher.getSettings().getOffLoopback()
+        && launcher.getSettings().getMinWarmUpCapacity() == 1) {
+      Thread.ofPlatform().daemon().name("warm-up").start(this::runWarmUp);
+    }
   }
 
   public void startDecommission(Duration timeout) {
@@ -149,6 +155,12 @@ public final class WorkerDaemon implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private void runWarmUp() {
+    warmUp.loadCode(
+        DataDirectory.getTemporaryDirectory(disks.getHome().getRoot()).resolve("daemon"),
+        () -> !closed && !shuffle.hasJobs());
   }
 
   private void moveHomeDirectory() {

@@ -2,10 +2,13 @@ package dev.millrace.worker.executor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.millrace.format.record.Aggregates;
 import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.TaskContext;
 import dev.millrace.protocol.MapFingerprint;
+import dev.millrace.shuffle.disk.LocalFiles;
 import dev.millrace.shuffle.memory.TaskMemory;
+import dev.millrace.shuffle.merge.OutputMerger;
 import dev.millrace.shuffle.scratch.ScratchOutput;
 import dev.millrace.shuffle.scratch.ScratchSpace;
 import dev.millrace.shuffle.segment.MapOutputWriter;
@@ -17,6 +20,8 @@ import dev.millrace.storage.hdfs.HdfsTraining;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Runs the code that tasks need on separate machines but not on the local cluster whose executor
@@ -34,19 +39,38 @@ public final class ExecutorTraining {
   static void runIfRequested() throws IOException {
     String directory = System.getProperty(DIRECTORY_PROPERTY);
     if (directory != null) {
-      HdfsTraining.exerciseClient();
-      exerciseNetworkEncoding(Files.createTempDirectory(Path.of(directory), "segments-"));
+      HdfsTraining.exerciseClient(Map.of());
+      exerciseMerge(Files.createTempDirectory(Path.of(directory), "segments-"));
     }
   }
 
-  private static void exerciseNetworkEncoding(Path directory) throws IOException {
+  /** Writes two encrypted outputs in {@code directory}, merges them, and deletes it. */
+  public static void exerciseMerge(Path directory) throws IOException {
     SegmentEncoding encoding = SegmentEncoding.forNetwork(new byte[KEY_BYTES]);
-    Path file = directory.resolve("output");
+    Path merged = Files.createDirectories(directory).resolve("merged");
+    try {
+      new OutputMerger(PARTITION_COUNT, encoding, MapFingerprint::computeTerm, Aggregates.NONE)
+          .mergeOutputs(
+              List.of(writeOutput(directory, 0, encoding), writeOutput(directory, 1, encoding)),
+              merged,
+              () -> false);
+      try (ShuffleFile output = ShuffleFile.open(merged)) {
+        output.verifySegments(
+            new PartitionRange(0, PARTITION_COUNT), encoding, MapFingerprint::computeTerm);
+      }
+    } finally {
+      LocalFiles.deleteRecursively(directory);
+    }
+  }
+
+  private static OutputMerger.Input writeOutput(
+      Path directory, int mapIndex, SegmentEncoding encoding) throws IOException {
+    Path file = directory.resolve("output-" + mapIndex);
     var scratch = new ScratchSpace(new TaskContext(0, PARTITION_COUNT, directory), Long.MAX_VALUE);
     var memory = new TaskMemory(16 << 20);
     try (var codec = new SegmentCodec(encoding);
         var output = ScratchOutput.createFile(scratch, file, memory);
-        var writer = new MapOutputWriter(codec, output, memory, 0, PARTITION_COUNT)) {
+        var writer = new MapOutputWriter(codec, output, memory, mapIndex, PARTITION_COUNT)) {
       var batch = new RecordBatch(PARTITION_COUNT, 0);
       for (int partition = 0; partition < PARTITION_COUNT; partition++) {
         addRecords(batch, partition);
@@ -54,10 +78,7 @@ public final class ExecutorTraining {
       }
       writer.finish();
     }
-    try (ShuffleFile output = ShuffleFile.open(file)) {
-      output.verifySegments(
-          new PartitionRange(0, PARTITION_COUNT), encoding, MapFingerprint::computeTerm);
-    }
+    return new OutputMerger.Input(file, new int[] {mapIndex});
   }
 
   /** Segments of different lengths use different compressions. */

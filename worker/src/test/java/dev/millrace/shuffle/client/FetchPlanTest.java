@@ -1,5 +1,6 @@
 package dev.millrace.shuffle.client;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.protocol.message.LocationDelta;
@@ -9,6 +10,8 @@ import dev.millrace.worker.Fixtures;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class FetchPlanTest {
   private static final int SOURCE_COUNT = 32;
@@ -23,6 +26,31 @@ final class FetchPlanTest {
   @Test
   void doesNotAskItsOnlyGoodSourceForEveryReplicaInStorage() {
     assertThat(degradeSources(SOURCE_COUNT - 1).getFirst()).isLessThan(FILE_COUNT / 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, survivor", "false, owner"})
+  void asksStorageAtOnceForTheFileOfASourceThatIsListedAsSilent(
+      boolean isSilent, String expectedId) {
+    var locations = new LocationTable(1);
+    locations.applyDelta(
+        LocationDelta.newBuilder()
+            .addSources(Fixtures.createSource("owner", 1))
+            .addSources(Fixtures.createSource("survivor", 2))
+            .addEntries(
+                LocationEntry.newBuilder()
+                    .setFile(ShuffleFileInfo.newBuilder().setStorageId(1))
+                    .addSourceIndexes(0))
+            .addEntries(LocationEntry.newBuilder().addSourceIndexes(0).setIsSilent(true))
+            .addEntries(LocationEntry.newBuilder().addSourceIndexes(0).setIsSilent(isSilent))
+            .build());
+    var plan = new FetchPlan(locations, 0);
+
+    plan.applyLocationChanges(0, 0);
+    plan.findReadySources(0);
+
+    assertThat(requireNonNull(plan.takeReadySource(0)).source.getWorkerId()).isEqualTo(expectedId);
+    assertThat(plan.takeReadySource(0)).isNull();
   }
 
   /** Returns the number of requested and queued files of each source that stays good. */

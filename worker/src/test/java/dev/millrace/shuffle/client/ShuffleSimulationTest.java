@@ -52,6 +52,7 @@ final class ShuffleSimulationTest {
     private static final int MAX_STEP_COUNT = 200_000;
 
     private final Random random;
+    private final Random silenceRandom;
     private final Set<Situation> situations;
     private final int mapCount;
     private final List<Integer> liveSources = new ArrayList<>();
@@ -69,6 +70,7 @@ final class ShuffleSimulationTest {
       this.random = random;
       this.situations = situations;
       mapCount = random.nextInt(2, 40);
+      silenceRandom = new Random(mapCount);
       for (int count = random.nextInt(1, 4); count > 0; count--) {
         startSource();
       }
@@ -168,6 +170,12 @@ final class ShuffleSimulationTest {
     }
 
     private void injectFault() {
+      if (silenceRandom.nextBoolean()) { // The coordinator's view, which may be wrong.
+        appendEntry(
+            LocationEntry.newBuilder()
+                .addSourceIndexes(liveSources.get(silenceRandom.nextInt(liveSources.size())))
+                .setIsSilent(silenceRandom.nextBoolean()));
+      }
       switch (files.isEmpty() ? 0 : random.nextInt(8)) {
         case 0, 1 -> replaceSource(pickElement(liveSources));
         case 2, 3 -> runMap(random.nextInt(mapCount)); // For a slow source.

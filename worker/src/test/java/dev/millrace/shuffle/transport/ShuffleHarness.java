@@ -49,6 +49,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,7 @@ import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -88,6 +90,9 @@ final class ShuffleHarness
   final AtomicInteger rejectedSegmentCount = new AtomicInteger();
   volatile long freeBytes = Long.MAX_VALUE;
   final AtomicInteger storageAccessCount = new AtomicInteger();
+  volatile int hungAccessNumber;
+  final CountDownLatch hungAccessInterrupt = new CountDownLatch(1);
+  volatile Duration silenceTimeout = Duration.ofMinutes(5);
   final BlockingQueue<OutputLost> losses = new LinkedBlockingQueue<>();
   final BlockingQueue<String> failures = new LinkedBlockingQueue<>();
 
@@ -173,9 +178,21 @@ final class ShuffleHarness
   }
 
   @Override
-  public ObjectStore getStorage() {
-    storageAccessCount.incrementAndGet();
+  public ObjectStore getStorage() throws IOException {
+    if (storageAccessCount.incrementAndGet() == hungAccessNumber) {
+      try {
+        Thread.sleep(Duration.ofMinutes(5));
+      } catch (InterruptedException e) {
+        hungAccessInterrupt.countDown();
+        throw new IOException(e);
+      }
+    }
     return storage;
+  }
+
+  @Override
+  public Duration getSilenceTimeout() {
+    return silenceTimeout;
   }
 
   @Override
@@ -190,6 +207,14 @@ final class ShuffleHarness
 
   void publishFile(ShuffleSource source, ShuffleFileInfo file) {
     locations.applyDelta(Fixtures.createDelta(entryCount++, job.getJob(), file, source));
+  }
+
+  /** Lists only these sources, and a file that only storage has. */
+  void publishStoredFile(ShuffleFileInfo file, Server... readers) {
+    LocationDelta.Builder delta = LocationDelta.newBuilder();
+    List.of(readers).forEach(reader -> delta.addSources(reader.source()));
+    delta.addEntriesBuilder().setFile(file);
+    locations.applyDelta(delta.build());
   }
 
   /** Lists the file without any location. */

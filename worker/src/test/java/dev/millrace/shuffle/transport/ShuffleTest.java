@@ -223,6 +223,58 @@ final class ShuffleTest {
     }
   }
 
+  @Test
+  void failsAndInterruptsAHungUpload() throws Exception {
+    try (var harness = new ShuffleHarness(directory, 2, 1, false)) {
+      ShuffleHarness.Server server = harness.startServer("a");
+      ShuffleFileInfo merged = mergeTwoMaps(harness, server);
+      harness.hungAccessNumber = 1;
+      harness.silenceTimeout = Duration.ofMillis(200);
+      var length = new CompletableFuture<Long>();
+
+      server.outputs().uploadFile(merged.toBuilder().setStorageId(1).build(), length::complete);
+
+      assertThat(length.get()).isZero();
+      harness.hungAccessInterrupt.await();
+    }
+  }
+
+  @Test
+  void hedgesASourceWhoseDownloadHangsAtAnotherOne() throws Exception {
+    try (var harness = new ShuffleHarness(directory, 2, 1, false)) {
+      ShuffleHarness.Server first = harness.startServer("a");
+      ShuffleFileInfo stored = harness.uploadFile(first, mergeTwoMaps(harness, first));
+      harness.hungAccessNumber = 2;
+      harness.publishStoredFile(stored, first, harness.startServer("b"));
+
+      assertThat(harness.startReduce(0).get()).isEqualTo("key\t0\nkey\t1\n");
+      assertThat(harness.losses).isEmpty();
+      assertThat(harness.failures).isEmpty();
+    }
+  }
+
+  @Test
+  void servesAPrefetchedReplicaWithoutReadingStorageAgain() throws Exception {
+    try (var harness = new ShuffleHarness(directory, 2, 1, false)) {
+      ShuffleHarness.Server server = harness.startServer("a");
+      ShuffleFileInfo stored = harness.uploadFile(server, mergeTwoMaps(harness, server));
+
+      server.outputs().getStorageReplicas().prefetchFile(stored);
+      await().atMost(Duration.ofMinutes(1)).until(() -> harness.storageAccessCount.get() == 2);
+      harness.publishStoredFile(stored, server);
+
+      assertThat(harness.startReduce(0).get()).isEqualTo("key\t0\nkey\t1\n");
+      assertThat(harness.storageAccessCount).hasValue(2);
+    }
+  }
+
+  private static ShuffleFileInfo mergeTwoMaps(ShuffleHarness harness, ShuffleHarness.Server server)
+      throws IOException {
+    harness.runMap(server, 0, 0, "key\t0");
+    harness.runMap(server, 1, 0, "key\t1");
+    return harness.mergeMaps(server, 7, List.of(0, 1));
+  }
+
   /** Checks the rows of two reducers that need a replica in storage with {@code damage}. */
   private int countStorageAccesses(String damage, long freeBytes) throws Exception {
     try (var harness = new ShuffleHarness(directory, 3, 1, true);

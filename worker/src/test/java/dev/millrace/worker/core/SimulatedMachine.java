@@ -14,6 +14,7 @@ import dev.millrace.protocol.message.LocationDelta;
 import dev.millrace.protocol.message.LocationHint;
 import dev.millrace.protocol.message.LocationQuery;
 import dev.millrace.protocol.message.OutputLost;
+import dev.millrace.protocol.message.PrefetchShuffleFiles;
 import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.protocol.message.WriteShuffleFile;
 import dev.millrace.runtime.sequential.SequentialWriter.Outcome;
@@ -185,6 +186,11 @@ final class SimulatedMachine implements Disks, Installer, Shuffle {
   @Override
   public void startUpload(WriteShuffleFile command, LongConsumer callback) {
     throw new UnsupportedOperationException("An upload changes no state of the worker");
+  }
+
+  @Override
+  public void prefetchFiles(PrefetchShuffleFiles command) {
+    checkServed(command.getJob());
   }
 
   @Override

@@ -234,7 +234,7 @@ public final class Scheduler {
         worker -> membership.disconnectWorker(worker, "its heartbeats timed out"));
     cluster.expireFaultsAndLosses();
     estimator.updateEstimates(liveness.getHeartbeatIntervalMillis());
-    catalog.broadcastLocations();
+    catalog.broadcastLocations(liveness);
     isPassDue = true;
     if (clock.getActiveMillis() - lastSweepMillis
         >= HEARTBEATS_PER_SWEEP * liveness.getHeartbeatIntervalMillis()) {

@@ -12,8 +12,11 @@ import dev.millrace.protocol.message.LocationRequest;
 import dev.millrace.protocol.message.ShuffleSource;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +57,8 @@ final class LocationLog {
   /** Also holds former subscribers, which keep their lists. */
   private final Map<Worker, Subscriber> subscribersByWorker = new HashMap<>();
 
-  private final Map<Worker, Integer> sourceIndexes = new HashMap<>();
+  private final Map<Worker, Integer> sourceIndexes = new LinkedHashMap<>();
+  private final Set<Worker> silentSources = new LinkedHashSet<>();
   private final JobKey job;
   private final int maxDirectEntries;
   private final List<ShuffleSource> sources = new ArrayList<>();
@@ -105,8 +109,33 @@ final class LocationLog {
   }
 
   void removeSource(Worker worker) {
-    appendEntry(
-        LocationEntry.newBuilder().addSourceIndexes(requireNonNull(sourceIndexes.remove(worker))));
+    appendEntry(createSourceEntry(worker));
+    sourceIndexes.remove(worker);
+    silentSources.remove(worker);
+  }
+
+  /** Returns the sources that are not listed as silent. */
+  List<Worker> listResponsiveSources() {
+    return sourceIndexes.keySet().stream()
+        .filter(worker -> !silentSources.contains(worker))
+        .toList();
+  }
+
+  /** Lists the sources in {@code silentWorkers} as silent, and returns whether any is newly so. */
+  boolean updateSilentSources(List<Worker> silentWorkers) {
+    for (Worker worker : List.copyOf(silentSources)) {
+      if (!worker.isSilent()) {
+        silentSources.remove(worker);
+        appendEntry(createSourceEntry(worker).setIsSilent(false));
+      }
+    }
+    int previousCount = silentSources.size();
+    for (Worker worker : silentWorkers) {
+      if (sourceIndexes.containsKey(worker) && silentSources.add(worker)) {
+        appendEntry(createSourceEntry(worker).setIsSilent(true));
+      }
+    }
+    return silentSources.size() > previousCount;
   }
 
   void appendFile(TrackedFile file) {
@@ -147,6 +176,10 @@ final class LocationLog {
 
   private Subscriber getSubscriber(Worker worker) {
     return subscribersByWorker.computeIfAbsent(worker, Subscriber::new);
+  }
+
+  private LocationEntry.Builder createSourceEntry(Worker worker) {
+    return LocationEntry.newBuilder().addSourceIndexes(requireNonNull(sourceIndexes.get(worker)));
   }
 
   private void appendEntry(LocationEntry.Builder entry) {

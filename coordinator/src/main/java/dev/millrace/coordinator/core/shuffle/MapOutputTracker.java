@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Fault;
+import dev.millrace.coordinator.core.cluster.LivenessMonitor;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.GraphListener;
@@ -46,6 +47,7 @@ public final class MapOutputTracker implements GraphListener {
   private final ReplicationPolicy policy;
   private final Map<Job, JobShuffle> shufflesByJob = new LinkedHashMap<>();
   private final Set<Worker> decommissioningWorkers = new HashSet<>();
+  private final Set<Job> jobsWithNewLoss = new HashSet<>();
 
   /** The jobs whose last awaited output has arrived since the previous broadcast. */
   private final Set<JobShuffle> completedJobs = new LinkedHashSet<>();
@@ -91,6 +93,11 @@ public final class MapOutputTracker implements GraphListener {
   public void onFetchingChanged(Attempt reducer, boolean isFetching) {
     getShuffle(reducer.getJob()).locations().onFetchingChanged(reducer.getWorker(), isFetching);
     checkAwaitedMaps(reducer.getJob());
+  }
+
+  @Override
+  public void onJobReleased(Job job) {
+    jobsWithNewLoss.add(job); // Some workers of the previous leader may not have returned.
   }
 
   /** Lists the maps of which {@code worker} has a file. */
@@ -250,6 +257,7 @@ public final class MapOutputTracker implements GraphListener {
   /** Withdraws the replicas of a disconnected worker that had joined {@code jobs}. */
   public void removeWorker(Worker worker, List<Job> jobs, String cause) {
     policy.countLoss();
+    jobsWithNewLoss.addAll(jobs);
     decommissioningWorkers.remove(worker);
     for (Job job : jobs) {
       job.runIsolated(
@@ -277,11 +285,23 @@ public final class MapOutputTracker implements GraphListener {
     }
   }
 
-  /** Sends each job's new locations, at a bounded rate of messages. */
-  public void broadcastLocations() {
-    for (JobShuffle shuffle : shufflesByJob.values()) {
-      shuffle.locations().broadcastChanges(clock.getActiveMillis(), false);
-    }
+  /** Sends each job's new locations and silent sources, at a bounded rate of messages. */
+  public void broadcastLocations(LivenessMonitor liveness) {
+    List<Worker> silentWorkers =
+        cluster.getSuspectWorkers().stream()
+            .filter(Worker::isSilent)
+            .filter(liveness::isUnresponsive)
+            .toList();
+    shufflesByJob.forEach(
+        (job, shuffle) -> {
+          boolean hasNewSilence = shuffle.locations().updateSilentSources(silentWorkers);
+          if ((hasNewSilence || jobsWithNewLoss.contains(job))
+              && !shuffle.replicator().hasEvictingWorker()) {
+            job.runIsolated(shuffle.catalog()::prefetchReplicas);
+          }
+          shuffle.locations().broadcastChanges(clock.getActiveMillis(), false);
+        });
+    jobsWithNewLoss.clear();
   }
 
   /** Sends each job's last locations without delay, but only once for a batch of events. */

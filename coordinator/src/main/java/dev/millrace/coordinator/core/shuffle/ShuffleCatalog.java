@@ -12,9 +12,12 @@ import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.protocol.ShuffleFiles;
 import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.PrefetchShuffleFiles;
 import dev.millrace.protocol.message.ShuffleFileInfo;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -188,6 +191,32 @@ final class ShuffleCatalog {
     listFiles(worker).forEach(file -> removeLocation(file, worker, cause));
     filesByWorker.remove(worker);
     bytesByWorker.remove(worker);
+  }
+
+  /** Has each file that only storage can deliver downloaded where reducers will request it. */
+  void prefetchReplicas() {
+    List<Worker> sources = locations.listResponsiveSources();
+    if (sources.isEmpty() || !job.needsMapOutput()) {
+      return;
+    }
+    Map<Worker, PrefetchShuffleFiles.Builder> commands = new LinkedHashMap<>();
+    for (TrackedFile file : filesById.values()) {
+      if (file.needsPrefetch()) {
+        long storageId = file.info.getStorageId();
+        file.reader =
+            Collections.min(
+                sources,
+                Comparator.comparingLong(
+                    source -> ShuffleFiles.computeReaderRank(source.getId(), storageId)));
+        commands
+            .computeIfAbsent(
+                file.reader, _ -> PrefetchShuffleFiles.newBuilder().setJob(file.id.getJob()))
+            .addFiles(file.info);
+      }
+    }
+    commands.forEach(
+        (reader, command) ->
+            reader.sendMessage(CoordinatorMessage.newBuilder().setPrefetchShuffleFiles(command)));
   }
 
   private void appendEntry(TrackedFile file) {

@@ -203,6 +203,10 @@ final class ShuffleReplicator {
     }
   }
 
+  boolean hasEvictingWorker() {
+    return backlogs.values().stream().anyMatch(backlog -> backlog.isEvicting);
+  }
+
   void stopUsingStorage() {
     usesStorage = false;
   }

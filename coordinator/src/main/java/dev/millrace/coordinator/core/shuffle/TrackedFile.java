@@ -2,9 +2,11 @@ package dev.millrace.coordinator.core.shuffle;
 
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Task;
+import dev.millrace.protocol.ShuffleFiles;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.ShuffleFileInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A shuffle file, and where its replicas are. Only its {@link ShuffleCatalog} changes those. */
 final class TrackedFile {
@@ -21,6 +23,9 @@ final class TrackedFile {
 
   int failedReplicaCount;
 
+  /** The worker that was told to download the replica in storage. */
+  @Nullable Worker reader;
+
   TrackedFile(AttemptId id, ShuffleFileInfo info, List<Task> maps) {
     this.id = id;
     this.info = info;
@@ -29,6 +34,14 @@ final class TrackedFile {
 
   boolean isMerged() {
     return info.getMergedMapsCount() > 0;
+  }
+
+  /** A larger file is downloaded only on demand, because a silent worker may still serve it. */
+  boolean needsPrefetch() {
+    return isInStorage()
+        && info.getLength() <= ShuffleFiles.MAX_HEDGED_STORAGE_BYTES
+        && workers.stream().allMatch(Worker::isSilent)
+        && (reader == null || reader.isSilent() || !reader.isConnected());
   }
 
   boolean isInStorage() {

@@ -118,7 +118,7 @@ public final class ModelLocations {
                         added.stream())
                     .toList());
       }
-    } else {
+    } else if (!entry.hasIsSilent()) {
       absentSources.addAll(entry.getSourceIndexesList());
     }
   }
