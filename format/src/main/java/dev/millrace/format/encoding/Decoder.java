@@ -180,13 +180,32 @@ public final class Decoder {
   }
 
   public Text readText() {
-    byte[] content = readBytes();
+    int start = position;
+    if (skipPlainBytes()) {
+      return copyText(start, position - 1 - start);
+    }
+    byte[] content = readEscapedBytes();
     return TextAccess.wrapBytes(content, 0, content.length);
   }
 
   public Text readLastText() {
-    byte[] content = readLastBytes();
-    return TextAccess.wrapBytes(content, 0, content.length);
+    int start = position;
+    return copyText(start, skipLastBytes() - start);
+  }
+
+  /** An array of constant length needs no call to fill, and is encoded again by whole words. */
+  private Text copyText(int start, int length) {
+    byte[] source = bytes;
+    byte[] content;
+    if (length <= Encoders.SHORT_COPY_BYTES && start <= source.length - Encoders.SHORT_COPY_BYTES) {
+      content = new byte[Encoders.SHORT_COPY_BYTES];
+      Bytes.writeWord(content, 0, Bytes.readWord(source, start));
+      Bytes.writeWord(content, Long.BYTES, Bytes.readWord(source, start + Long.BYTES));
+    } else {
+      content = new byte[length];
+      System.arraycopy(source, start, content, 0, length);
+    }
+    return TextAccess.wrapBytes(content, 0, length);
   }
 
   public String readString() {

@@ -33,7 +33,7 @@ public final class Encoders {
   static final byte ESCAPE = 1;
 
   /** The length up to which copying whole words is faster than System.arraycopy. */
-  private static final int SHORT_COPY_BYTES = 2 * Long.BYTES;
+  static final int SHORT_COPY_BYTES = 2 * Long.BYTES;
 
   private static final int MAX_VARINT_BYTES = 19;
 

@@ -38,10 +38,11 @@ public final class ResultReader implements RangeSource<ResultBlock> {
 
   private final int endBlockIndex;
   private final InputStream input;
+  private final BlockPacker packer = new BlockPacker();
   private int blockIndex;
   private byte[] frame = {};
   private byte[] block = {};
-  private byte[] decodedDeltas = {};
+  private byte[] unpacked = {};
   private int[] recordOffsets = {};
 
   public ResultReader(ObjectStore storage, InputSplit.Range range) throws IOException {
@@ -100,7 +101,7 @@ public final class ResultReader implements RangeSource<ResultBlock> {
     byte[] content =
         trailer.get() == 0
             ? readLengths(contentLength, recordCount)
-            : decodeDeltas(contentLength, recordCount);
+            : unpackBlock(contentLength, recordCount);
     return new ResultBlock(content, recordOffsets, recordCount, fileOffset);
   }
 
@@ -122,15 +123,12 @@ public final class ResultReader implements RangeSource<ResultBlock> {
     return block;
   }
 
-  private byte[] decodeDeltas(int contentLength, int recordCount) {
-    if (decodedDeltas.length < contentLength + RecordBatch.PADDING_BYTES) {
-      decodedDeltas = new byte[contentLength + contentLength / 8 + RecordBatch.PADDING_BYTES];
+  private byte[] unpackBlock(int contentLength, int recordCount) {
+    if (unpacked.length < contentLength + RecordBatch.PADDING_BYTES) {
+      unpacked = new byte[contentLength + contentLength / 8 + RecordBatch.PADDING_BYTES];
     }
-    var codec = new DeltaCodec(decodedDeltas, recordOffsets, block);
-    for (int index = 0, position = 0; index < recordCount; index++) {
-      position = codec.decodeRecord(index, position);
-    }
-    return decodedDeltas;
+    packer.unpackRecords(block, recordCount, unpacked, recordOffsets);
+    return unpacked;
   }
 
   /** Fills {@link #block} and returns its length. The frame's checksum covers all of it. */

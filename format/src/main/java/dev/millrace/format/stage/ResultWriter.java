@@ -21,25 +21,22 @@ public final class ResultWriter implements RecordSink {
 
   static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
-  /** A block ends with its content length, its record count and whether it is delta-encoded. */
+  /** A block ends with its content length, its record count and whether it is packed. */
   static final int BLOCK_TRAILER_BYTES = 2 * Integer.BYTES + 1;
 
   private static final int BLOCK_BYTES = 256 << 10;
   private static final int MAX_LENGTH_BYTES = 5;
   private static final int COMPRESSION_LEVEL = 1;
 
-  /**
-   * Deltas have few matches. With these parameters Zstandard hardly searches, and codes entropy.
-   */
-  private static final int DELTA_HASH_BITS = 8;
-
-  private static final int DELTA_MIN_MATCH_BYTES = 7;
+  /** Zstandard then codes no entropy, and only removes long repetitions. */
+  private static final int PACKED_COMPRESSION_LEVEL = -20;
 
   private final RowSink file;
   private final boolean keepsKeys;
+  private final BlockPacker packer = new BlockPacker();
   private final List<Long> blockOffsets = new ArrayList<>();
   private byte[] content = new byte[BLOCK_BYTES];
-  private byte[] deltas = {};
+  private byte[] packed = {};
   private byte[] frame = {};
 
   /** Where each record's key and value start in {@link #content}, and then where the last ends. */
@@ -88,55 +85,36 @@ public final class ResultWriter implements RecordSink {
     file.writeRows(footer.array(), 0, footer.capacity(), 0);
   }
 
-  /** Returns the least length of the block without deltas. */
+  /** Returns the least length of the block unless it is packed. */
   private int getPlainLength() {
     return offsets[2 * recordCount] + 2 * recordCount;
   }
 
   private void flushBlock() {
-    int deltaLength = tryEncodeDeltas();
-    boolean hasDeltas = deltaLength > 0;
-    int blockLength = (hasDeltas ? deltaLength : appendLengths()) + BLOCK_TRAILER_BYTES;
-    byte[] block = hasDeltas ? deltas : content;
+    // If packing saves less than a quarter, Zstandard's search compresses much better.
+    int maxPackedLength = Math.min(getPlainLength(), 2 * BLOCK_BYTES) / 4 * 3;
+    packed = reserveBytes(packed, maxPackedLength);
+    int packedLength =
+        packer.tryPackRecords(content, offsets, recordCount, packed, maxPackedLength);
+    boolean isPacked = packedLength >= 0;
+    int blockLength = (isPacked ? packedLength : appendLengths()) + BLOCK_TRAILER_BYTES;
+    byte[] block = isPacked ? packed : content;
     ByteBuffer.wrap(block)
         .position(blockLength - BLOCK_TRAILER_BYTES)
         .putInt(offsets[2 * recordCount])
         .putInt(recordCount)
-        .put((byte) (hasDeltas ? 1 : 0));
+        .put((byte) (isPacked ? 1 : 0));
     frame = reserveBytes(frame, (int) Zstd.compressBound(blockLength));
     int frameLength;
     try (var compressor = new ZstdCompressCtx()) {
-      compressor.setLevel(COMPRESSION_LEVEL).setChecksum(true).setContentSize(true);
-      if (hasDeltas) {
-        compressor.setHashLog(DELTA_HASH_BITS).setMinMatch(DELTA_MIN_MATCH_BYTES);
-      }
+      compressor.setLevel(isPacked ? PACKED_COMPRESSION_LEVEL : COMPRESSION_LEVEL);
+      compressor.setChecksum(true).setContentSize(true);
       frameLength = compressor.compressByteArray(frame, 0, frame.length, block, 0, blockLength);
     }
     file.writeRows(frame, 0, frameLength, recordCount);
     blockOffsets.add(fileLength);
     fileLength += frameLength;
     recordCount = 0;
-  }
-
-  /**
-   * Returns the length of the {@link #deltas}, or 0 as soon as they save less than a third of the
-   * records so far. Zstandard's own search then compresses better.
-   */
-  private int tryEncodeDeltas() {
-    if (getPlainLength() > 2 * BLOCK_BYTES) {
-      return 0;
-    }
-    deltas = reserveBytes(deltas, 3 * BLOCK_BYTES);
-    var codec = new DeltaCodec(content, offsets, deltas);
-    int length = 0;
-    for (int index = 0; index < recordCount; index++) {
-      length = codec.encodeRecord(index, length);
-      int plainLength = offsets[2 * index + 2] + 2 * (index + 1);
-      if (plainLength >= BLOCK_BYTES / 32 && 3 * length > 2 * plainLength) {
-        return 0;
-      }
-    }
-    return length;
   }
 
   /** Appends the lengths of all keys and values to the content, and returns its new length. */

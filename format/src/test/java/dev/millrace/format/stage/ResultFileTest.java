@@ -63,6 +63,24 @@ class ResultFileTest {
     assertThat(readRecords(writeRecords(records, 100), 50_000)).isEqualTo(records);
   }
 
+  /** Each length from 0 to 255 is a group, and one longer record makes its block plain. */
+  @ParameterizedTest
+  @ValueSource(ints = {9, 255, 256})
+  void packsRecordsOfMixedLengths(int maxLength) throws IOException {
+    List<Map.Entry<String, String>> records = new ArrayList<>();
+    String template = generateText(maxLength);
+    for (int index = 0; index < 20_000; index++) {
+      var text = new StringBuilder(template.substring(0, random.nextInt(maxLength + 1)));
+      if (!text.isEmpty()) {
+        text.setCharAt(text.length() * 7 / 8, (char) random.nextInt(256));
+      }
+      int keyLength = random.nextInt(text.length() + 1);
+      records.add(Map.entry(text.substring(0, keyLength), text.substring(keyLength)));
+    }
+
+    assertThat(readRecords(writeRecords(records, 100), 50_000)).isEqualTo(records);
+  }
+
   @Test
   void damageIsReportedOrHarmless() throws IOException {
     List<Map.Entry<String, String>> records = generateRecords(12_000);

@@ -19,6 +19,7 @@ final class ResultOutput implements Output {
   private final @Nullable Output rows;
   private final Class<?> resultClass;
   private final Codec codec;
+  private final boolean keepsKeys;
   private final RecordBatch batch = new RecordBatch(0, 0);
 
   /** Creates an output that repeats each call on {@code rows}, if the stage is also published. */
@@ -30,6 +31,7 @@ final class ResultOutput implements Output {
     DataType type = instance.code.stageCode.resolveResultType(instance.context.getStage());
     resultClass = StageCode.boxClass(type.javaClass());
     codec = instance.code.stageCode.getCodec(type, Encoding.VALUE);
+    keepsKeys = instance.context.getStage().keepsKeys();
   }
 
   @Override
@@ -109,10 +111,13 @@ final class ResultOutput implements Output {
   private void addRecord(@Nullable Object value) {
     instance.guard.checkWrite();
     int keyStart = batch.getByteCount();
-    int keyEnd = keyStart + cursor.getKeyLength();
+    int keyEnd = keyStart;
     try {
-      System.arraycopy(
-          cursor.getKeyBytes(), 0, batch.reserveBytes(keyEnd), keyStart, cursor.getKeyLength());
+      if (keepsKeys) {
+        keyEnd += cursor.getKeyLength();
+        System.arraycopy(
+            cursor.getKeyBytes(), 0, batch.reserveBytes(keyEnd), keyStart, cursor.getKeyLength());
+      }
       batch.commitRecord(keyEnd, codec.encode(value, batch, keyEnd));
     } catch (RuntimeException exception) {
       // User code may catch it, and the record would be lost.
