@@ -17,6 +17,7 @@ import dev.millrace.shuffle.scratch.ScratchSpace;
 import dev.millrace.shuffle.segment.MapOutputWriter;
 import dev.millrace.shuffle.segment.SegmentCodec;
 import dev.millrace.shuffle.segment.ShuffleTotals;
+import dev.millrace.shuffle.sort.PartitionedRecords;
 import dev.millrace.shuffle.sort.RecordCollector;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.table.manifest.InputSplit;
@@ -166,6 +167,8 @@ public final class MapTask implements TaskAttempt {
   private void writeRecords(SortedRecords records, MapOutputWriter writer) {
     if (definition.program().hasCombiner()) {
       definition.program().combine(context, records, writer);
+    } else if (records instanceof PartitionedRecords collected) {
+      collected.writeRecords(writer);
     } else {
       writer.writeRecords(records);
     }

@@ -7,43 +7,43 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToIntFunction;
 
-/** A copy of the first records of a cursor, which can be read repeatedly. */
+/** A copy of the first records of a partition, which can be read repeatedly. */
 final class RecordPrefix {
   private static final int TARGET_RECORD_COUNT = 2_048;
   private static final int MAX_BYTES = 2 << 20;
   private static final int ARRAY_OVERHEAD_BYTES = 24;
 
-  private final SortedRecords source;
+  private final long recordCount;
   private final List<byte[]> keys = new ArrayList<>();
   private final List<List<byte[]>> valueLists = new ArrayList<>();
+  private long copiedCount;
+  private long byteCount;
+  private boolean isFull;
 
-  /**
-   * Copies 1/64 of the records at most, or up to 1/8 to complete the first key. It leaves {@code
-   * source}, whose {@code recordCount} must be positive, at the first value that was not copied.
-   */
-  RecordPrefix(SortedRecords source, long recordCount) {
-    this.source = source;
-    long copiedCount = 0;
-    long byteCount = 0;
-    while (source.nextKey()) {
-      long maxCount =
-          keys.isEmpty() ? recordCount / 8 : Math.min(recordCount / 64, TARGET_RECORD_COUNT);
-      keys.add(copyRange(source.getKeyBytes(), source.getKeyOffset(), source.getKeyLength()));
-      valueLists.add(new ArrayList<>());
-      byteCount += source.getKeyLength();
-      while (source.nextValue()) {
-        byteCount += ARRAY_OVERHEAD_BYTES + source.getValueLength();
-        if (copiedCount++ >= maxCount || byteCount > MAX_BYTES) {
-          return;
-        }
-        valueLists
-            .getLast()
-            .add(
-                copyRange(
-                    source.getValueBytes(), source.getValueOffset(), source.getValueLength()));
-      }
+  /** Takes 1/64 of {@code recordCount} at most, or up to 1/8 to complete the first key. */
+  RecordPrefix(long recordCount) {
+    this.recordCount = recordCount;
+  }
+
+  boolean isFull() {
+    return isFull;
+  }
+
+  void addKey(byte[] bytes, int offset, int length) {
+    keys.add(Arrays.copyOfRange(bytes, offset, offset + length));
+    valueLists.add(new ArrayList<>());
+    byteCount += length;
+  }
+
+  /** Adds a value to the latest key, or else becomes full. */
+  void addValue(byte[] bytes, int offset, int length) {
+    long maxCount =
+        keys.size() == 1 ? recordCount / 8 : Math.min(recordCount / 64, TARGET_RECORD_COUNT);
+    byteCount += ARRAY_OVERHEAD_BYTES + length;
+    isFull = copiedCount++ >= maxCount || byteCount > MAX_BYTES;
+    if (!isFull) {
+      valueLists.getLast().add(Arrays.copyOfRange(bytes, offset, offset + length));
     }
-    throw new IllegalArgumentException("source has fewer records than recordCount " + recordCount);
   }
 
   /**
@@ -63,18 +63,6 @@ final class RecordPrefix {
       keyCount--;
     }
     return new Cursor(keyCount, progressListener);
-  }
-
-  /**
-   * Returns a cursor over all copied keys, which reads the last one's remaining values from the
-   * source. Call it once, read all of it, and then continue with the source's next key.
-   */
-  SortedRecords openAllKeys() {
-    return new Cursor(keys.size(), () -> {});
-  }
-
-  private static byte[] copyRange(byte[] bytes, int offset, int length) {
-    return Arrays.copyOfRange(bytes, offset, offset + length);
   }
 
   private final class Cursor extends SortedRecords {
@@ -110,11 +98,7 @@ final class RecordPrefix {
         valueLength = value.length;
         return true;
       }
-      if (keyIndex < keys.size() - 1 || (valueIndex > values.size() && !source.nextValue())) {
-        return false;
-      }
-      shareValue(source);
-      return true;
+      return false;
     }
 
     private static byte[] copyPadded(byte[] bytes) {

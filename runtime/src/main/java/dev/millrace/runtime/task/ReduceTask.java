@@ -106,15 +106,13 @@ public final class ReduceTask implements TaskAttempt {
     timer.endPhase("fetch");
     ReduceSummary summary;
     try (RunStore runs = segments.takePartition(definition.taskIndex())) {
-      var input = new ReduceInput(runs.mergeAll(), context, consumedRecordCount);
       RecordPrefix prefix =
-          definition.verifiesPrefix() && getTotals().recordCount() > 0
-              ? input.copyPrefix(getTotals().recordCount())
-              : null;
+          definition.verifiesPrefix() ? new RecordPrefix(getTotals().recordCount()) : null;
+      var input = new ReduceInput(runs.mergeAll().getTree(), context, consumedRecordCount, prefix);
       timer.endPhase("merge");
       definition.program().reduce(context, input, output.getSink());
       summary = input.createSummary(getTotals(), definition.program());
-      if (prefix != null) {
+      if (prefix != null && prefix.isFull()) {
         verifier.verifyReduce(prefix);
       }
     }
@@ -129,7 +127,7 @@ public final class ReduceTask implements TaskAttempt {
     segments.awaitSegments(context);
     timer.endPhase("fetch");
     try (RunStore runs = segments.takePartition(definition.taskIndex())) {
-      var input = new ReduceInput(runs.mergeAll(), context, consumedRecordCount);
+      var input = new ReduceInput(runs.mergeAll().getTree(), context, consumedRecordCount, null);
       timer.endPhase("merge");
       definition.program().reduce(context, input, (_, _, _, _) -> {});
       checkAllConsumed(consumedRecordCount.get());

@@ -13,7 +13,7 @@ import dev.millrace.shuffle.segment.RecordCursor;
  * compression supplies without a comparison. Codes with the same base compare as their keys do, and
  * the greater stays valid relative to the smaller key; only equal codes need the keys' bytes.
  */
-final class LoserTree {
+public final class LoserTree {
   private static final int COLUMN_BYTES = 7;
 
   // From the top, a code is the inverted column index and the column's bytes, padded with zeros.
@@ -47,16 +47,16 @@ final class LoserTree {
     buildSubtree(1);
   }
 
-  boolean isExhausted() {
+  public boolean isExhausted() {
     return nodes[0] == EXHAUSTED_CODE;
   }
 
-  RecordCursor getWinner() {
+  public RecordCursor getWinner() {
     return cursors[(int) nodes[1]];
   }
 
   /** Advances the winner to its next key; returns whether the new winner has the old one's key. */
-  boolean advanceWinner() {
+  public boolean advanceWinner() {
     int index = (int) nodes[1];
     RecordCursor cursor = cursors[index];
     long code = cursor.nextKey() ? computeCode(cursor, cursor.getSharedLength()) : EXHAUSTED_CODE;

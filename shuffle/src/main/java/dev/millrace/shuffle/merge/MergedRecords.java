@@ -19,6 +19,11 @@ public final class MergedRecords extends SortedRecords {
     tree = new LoserTree(cursors.toArray(RecordCursor[]::new));
   }
 
+  /** Returns the tree, for a caller that reads all records from it instead. */
+  public LoserTree getTree() {
+    return tree;
+  }
+
   /** Writes all records with their source indexes, instead of presenting them. */
   void copyRecords(RecordWriter writer) {
     for (; !tree.isExhausted(); tree.advanceWinner()) {

@@ -159,6 +159,18 @@ public final class MapOutputWriter implements RecordSink, AutoCloseable {
     records.writeKey(key, offset, length, mapIndex);
   }
 
+  /**
+   * Starts a key that shares exactly {@code sharedLength} bytes with the previous one of its
+   * partition, if there is one. A partition's keys must all be written with this method, or none.
+   */
+  public void writeKeySuffix(int partition, byte[] key, int offset, int length, int sharedLength) {
+    if (partition != currentPartition) {
+      advanceToPartition(partition);
+    }
+    hasher.setKey(partition, key, offset, length);
+    records.writeKeySuffix(key, offset, length, records.isEmpty() ? 0 : sharedLength, mapIndex);
+  }
+
   /** Adds a value in a padded array to the current key. */
   public void writeValue(byte[] value, int offset, int length) {
     hasher.addValue(value, offset, length);

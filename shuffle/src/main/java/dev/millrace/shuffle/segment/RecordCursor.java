@@ -96,11 +96,25 @@ public final class RecordCursor extends SortedRecords {
 
   @Override
   public boolean nextValue() {
+    if (!hasValue()) {
+      return false;
+    }
+    readValue();
+    return true;
+  }
+
+  /** Returns whether the current key has another value, and invalidates the current one. */
+  public boolean hasValue() {
     if ((position == limit && !loadBlock()) || (bytes[position] & RecordWriter.KEY_FLAG) != 0) {
       // Otherwise each cursor of a merge could retain one very large value.
       setValueBytes(bytes);
       return false;
     }
+    return true;
+  }
+
+  /** Advances to the value that {@link #hasValue} has found. */
+  public void readValue() {
     valueLength = readVarint() >>> 1;
     recordCount++;
     if (valueLength <= limit - position) {
@@ -116,7 +130,6 @@ public final class RecordCursor extends SortedRecords {
       valueOffset = 0;
       readBytes(valueBytes, 0, valueLength);
     }
-    return true;
   }
 
   /**

@@ -54,16 +54,22 @@ public final class RecordWriter {
     int sharedLength =
         ByteArrays.countSharedBytes(
             previousKey, 0, key, offset, Math.min(length, previousKeyLength));
-    int suffixLength = length - sharedLength;
-    if (length > maxKeyLength) {
-      maxKeyLength = length;
-      if (length + PADDING_BYTES > previousKey.length) {
-        previousKey = Arrays.copyOf(previousKey, length + length / 8 + PADDING_BYTES);
-      }
+    if (length + PADDING_BYTES > previousKey.length) {
+      previousKey = Arrays.copyOf(previousKey, length + length / 8 + PADDING_BYTES);
     }
     ByteArrays.copyPadded(key, offset, previousKey, 0, length);
     previousKeyLength = length;
+    writeKeySuffix(key, offset, length, sharedLength, sourceIndex);
+  }
 
+  /**
+   * Like {@link #writeKey}, for a caller that compares the keys itself, in all of a segment.
+   *
+   * @param sharedLength the length of the longest common prefix with the segment's previous key
+   */
+  void writeKeySuffix(byte[] key, int offset, int length, int sharedLength, int sourceIndex) {
+    int suffixLength = length - sharedLength;
+    maxKeyLength = Math.max(maxKeyLength, length);
     reserveVarints();
     position = ByteArrays.writeVarint(block, position, (long) sharedLength << 1 | KEY_FLAG);
     position = ByteArrays.writeVarint(block, position, suffixLength);
@@ -105,9 +111,14 @@ public final class RecordWriter {
         finishOutput.getAsLong(), recordCount, 0, ShuffleTotals.ZERO, maxKeyLength, decodedLength);
   }
 
+  /** Returns whether the segment has no record yet. */
+  boolean isEmpty() {
+    return recordCount == 0;
+  }
+
   /** Compares a key with the segment's latest one. The result is positive if there is none. */
   int compareWithLatestKey(byte[] key, int offset, int length) {
-    return recordCount == 0
+    return isEmpty()
         ? 1
         : Arrays.compareUnsigned(key, offset, offset + length, previousKey, 0, previousKeyLength);
   }

@@ -4,6 +4,7 @@ import dev.millrace.format.record.ByteArrays;
 import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.shuffle.memory.TaskMemory;
+import dev.millrace.shuffle.segment.MapOutputWriter;
 import java.util.Arrays;
 
 /**
@@ -71,7 +72,7 @@ final class AppendBuffer implements SortBuffer {
   }
 
   /** Resolves ties just before it reads their entries, so that those are loaded only once. */
-  private final class Cursor extends SortedRecords {
+  final class Cursor extends SortedRecords {
     /** The next entries, with the sign bit set if one has the key of its predecessor. */
     private final int[] addresses = new int[PREFETCH_COUNT];
 
@@ -113,6 +114,44 @@ final class AppendBuffer implements SortBuffer {
       int address = addresses[index++] & Integer.MAX_VALUE;
       selectValue(entries.arena.getPage(address), PageArena.getOffset(address));
       return true;
+    }
+
+    /** Writes all records straight from their entries, instead of presenting them. */
+    void writeRecords(MapOutputWriter writer, Runnable progressListener) {
+      for (int previous = PageArena.NO_ADDRESS; loadEntries(); progressListener.run()) {
+        writeEntries(writer, previous == PageArena.NO_ADDRESS ? addresses[0] : previous);
+        previous = addresses[addressCount - 1] & Integer.MAX_VALUE;
+      }
+    }
+
+    /** Writes the loaded entries, which follow the one at the address {@code previous}. */
+    private void writeEntries(MapOutputWriter writer, int previous) {
+      PageArena arena = entries.arena;
+      byte[] previousPage = arena.getPage(previous);
+      int previousKey = PageArena.getOffset(previous) + KeyEntries.SORT_KEY_OFFSET;
+      int previousLength = KeyEntries.getSortKeyLength(previousPage, PageArena.getOffset(previous));
+      for (int position = 0; position < addressCount; position++) {
+        int address = addresses[position];
+        byte[] page = arena.getPage(address & Integer.MAX_VALUE);
+        int offset = PageArena.getOffset(address);
+        int sortKey = offset + KeyEntries.SORT_KEY_OFFSET;
+        int length = KeyEntries.getSortKeyLength(page, offset);
+        if (address >= 0) {
+          int sharedLength =
+              ByteArrays.countSharedBytes(
+                  previousPage, previousKey, page, sortKey, Math.min(length, previousLength));
+          writer.writeKeySuffix(
+              Integer.reverseBytes(ByteArrays.getInt(page, sortKey)),
+              page,
+              offset + KeyEntries.KEY_OFFSET,
+              length - KeyEntries.PARTITION_BYTES,
+              sharedLength - KeyEntries.PARTITION_BYTES);
+        }
+        writer.writeValue(page, sortKey + length, ByteArrays.getInt(page, offset - Integer.BYTES));
+        previousPage = page;
+        previousKey = sortKey;
+        previousLength = length;
+      }
     }
 
     private void selectValue(byte[] page, int entryOffset) {

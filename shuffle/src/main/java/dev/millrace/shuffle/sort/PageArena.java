@@ -22,7 +22,7 @@ final class PageArena {
   private static final int MAX_PREFETCH_BYTES = 16 * CACHE_LINE_BYTES;
 
   /** Word-wide and vector loads reach past the end of a range. */
-  private static final int OVERREAD_BYTES = 24;
+  private static final int OVERREAD_BYTES = 12;
 
   private final TaskMemory memory;
   private final int pageBytes;

@@ -3,9 +3,10 @@ package dev.millrace.shuffle.sort;
 import dev.millrace.format.record.ByteArrays;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.format.record.TaskContext;
+import dev.millrace.shuffle.segment.MapOutputWriter;
 
 /** Splits sort keys into partition and key, and reports progress while its records are read. */
-final class PartitionedRecords extends SortedRecords {
+public final class PartitionedRecords extends SortedRecords {
   private static final int PROGRESS_INTERVAL_VALUES = 256;
 
   private final SortedRecords source;
@@ -15,6 +16,15 @@ final class PartitionedRecords extends SortedRecords {
   PartitionedRecords(SortedRecords source, TaskContext context) {
     this.source = source;
     this.context = context;
+  }
+
+  /** Writes all records, none of which has been read. */
+  public void writeRecords(MapOutputWriter writer) {
+    if (source instanceof AppendBuffer.Cursor appended) {
+      appended.writeRecords(writer, this::reportProgress);
+    } else {
+      writer.writeRecords(this);
+    }
   }
 
   @Override
@@ -35,10 +45,14 @@ final class PartitionedRecords extends SortedRecords {
       return false;
     }
     if (++valueCount % PROGRESS_INTERVAL_VALUES == 0) {
-      context.checkCancelled();
-      context.reportProgress();
+      reportProgress();
     }
     shareValue(source);
     return true;
+  }
+
+  private void reportProgress() {
+    context.checkCancelled();
+    context.reportProgress();
   }
 }
