@@ -1,6 +1,7 @@
 package dev.millrace.cli;
 
 import dev.millrace.cli.admin.DrainCommand;
+import dev.millrace.cli.admin.ReceiptsCommand;
 import dev.millrace.cli.admin.TokenCommand;
 import dev.millrace.cli.admin.UiCommand;
 import dev.millrace.cli.admin.WorkersCommand;
@@ -100,6 +101,7 @@ public final class Main {
         CancelCommand.class,
         PriorityCommand.class,
         ReportCommand.class,
+        ReceiptsCommand.class,
         VerifyCommand.class,
         GenerateCommand.class,
         ClusterCommand.class,

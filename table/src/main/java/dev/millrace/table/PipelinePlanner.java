@@ -53,7 +53,11 @@ public final class PipelinePlanner {
     for (InputFile file : input.union().files()) {
       pipeline.setInputBytes(pipeline.getInputBytes() + file.length());
       pipeline.addInputFiles(
-          InputFileSummary.newBuilder().setUri(file.path().toString()).setLength(file.length()));
+          InputFileSummary.newBuilder()
+              .setUri(file.path().toString())
+              .setLength(file.length())
+              .setFileId(file.fileId())
+              .setModificationTimeNanos(file.modificationTimeNanos()));
     }
     input
         .manifestsByName()

@@ -11,6 +11,7 @@ import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.JobReport;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.JobSummary;
+import dev.millrace.coordinator.core.view.RunSummary;
 import dev.millrace.coordinator.core.view.TokenView;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.coordinator.http.api.ApiLimits;
@@ -136,6 +137,20 @@ public final class ApiClient {
 
   public JobReport getReport(String jobId) {
     return sendRequest("GET", formatJobPath(jobId) + "/report", null, JobReport.class);
+  }
+
+  public JobReport readReceipt(String jobId, int runNumber) {
+    return sendRequest(
+        "GET", formatJobPath(jobId) + "/report?run=" + runNumber, null, JobReport.class);
+  }
+
+  public List<RunSummary> listRuns(String jobId) {
+    return List.of(sendRequest("GET", formatJobPath(jobId) + "/runs", null, RunSummary[].class));
+  }
+
+  public long expireReceipts(long beforeEpochMillis) {
+    return sendRequest(
+        "DELETE", "/receipts?beforeEpochMillis=" + beforeEpochMillis, null, Long.class);
   }
 
   public List<AttemptLog> readLogs(String jobId) {

@@ -92,6 +92,10 @@ public final class StateMachine {
     return getRouter().hasJobWithoutWorker();
   }
 
+  public boolean hasDueReceipts() {
+    return !state.getHistory().listDueReceipts().isEmpty();
+  }
+
   public boolean isDraining(String workerId) {
     return state.isDraining(workerId);
   }

@@ -14,6 +14,7 @@ import dev.millrace.coordinator.http.api.IssuedToken;
 import dev.millrace.coordinator.http.api.TokenRequest;
 import dev.millrace.coordinator.server.CoordinatorService;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,7 @@ final class AdministrationRoutes {
             "GET",
             "/tokens",
             request -> Reply.ofJson(service.call(new Request.ListTokens(request.caller())))),
+        Route.ofApi("DELETE", "/receipts", this::expireReceipts),
         Route.ofApi("POST", "/tokens", this::issueToken),
         Route.ofApi("DELETE", "/tokens/{id}", this::revokeToken));
   }
@@ -63,6 +65,20 @@ final class AdministrationRoutes {
     LOG.info(
         "User {} set draining={} on worker {}", request.caller().user(), draining, worker.id());
     return Reply.ofJson(worker);
+  }
+
+  private Reply expireReceipts(ApiRequest request) {
+    if (!request.caller().administrator()) {
+      throw new ApiException(ErrorCode.FORBIDDEN, "only an administrator may expire receipts");
+    }
+    long epochMillis = request.getQueryNumber("beforeEpochMillis", Long.MAX_VALUE);
+    long count = service.expireReceipts(epochMillis);
+    LOG.info(
+        "User {} expired {} receipts from before {}",
+        request.caller().user(),
+        count,
+        Instant.ofEpochMilli(epochMillis));
+    return Reply.ofJson(count);
   }
 
   private Reply issueToken(ApiRequest request) throws IOException {

@@ -79,6 +79,7 @@ record JobRedactor(Caller caller) {
         report.partitions().stream().map(JobRedactor::hideKey).toList(),
         List.of(),
         report.reconciliation(),
+        null,
         report.committedRun() == null ? null : redactReport(report.committedRun()));
   }
 

@@ -35,6 +35,10 @@ final class JobRoutes {
         Route.ofApi("GET", "/jobs/{id}", this::getJob),
         Route.ofApi("GET", "/jobs/{id}/attempts", this::listAttempts),
         Route.ofApi("GET", "/jobs/{id}/report", this::getReport),
+        Route.ofApi(
+            "GET",
+            "/jobs/{id}/runs",
+            request -> Reply.ofJson(service.listRuns(request.pathVariable()))),
         Route.ofApi("GET", "/jobs/{id}/logs", this::readLogs),
         Route.ofApi("POST", "/jobs/{id}/cancel", this::cancelJob),
         Route.ofApi("PUT", "/jobs/{id}/priority", this::setPriority));
@@ -107,10 +111,15 @@ final class JobRoutes {
   }
 
   private Reply getReport(ApiRequest request) {
+    String jobId = request.pathVariable();
+    long runNumber = request.getQueryNumber("run", Integer.MAX_VALUE);
     return request.computeLargeReply(
         () ->
             new JobRedactor(request.caller())
-                .redactReport(service.call(new Request.GetReport(request.pathVariable()))));
+                .redactReport(
+                    runNumber == 0
+                        ? service.call(new Request.GetReport(jobId))
+                        : service.readReceipt(jobId, runNumber)));
   }
 
   private Reply cancelJob(ApiRequest request) {

@@ -3,6 +3,8 @@ package dev.millrace.coordinator.server;
 import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.event.RequestRejectedException;
+import dev.millrace.coordinator.core.view.JobReport;
+import dev.millrace.coordinator.core.view.RunSummary;
 import java.io.InputStream;
 import java.util.List;
 
@@ -26,6 +28,14 @@ public interface CoordinatorService {
    * administrator.
    */
   List<AttemptLog> readLogs(Caller caller, String jobId);
+
+  /** Lists the latest committed runs of a job ID that have a receipt, oldest first. */
+  List<RunSummary> listRuns(String jobId);
+
+  JobReport readReceipt(String jobId, long runNumber);
+
+  /** Deletes the receipts of the runs that ended before {@code epochMillis}, and counts them. */
+  long expireReceipts(long epochMillis);
 
   LogLatency getLogLatency();
 

@@ -14,6 +14,7 @@ import dev.millrace.coordinator.core.event.RequestRejectedException;
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.state.JobMarker;
 import dev.millrace.coordinator.log.LeadershipLostException;
+import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.LogPosition;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.CredentialRequest;
@@ -40,6 +41,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -55,6 +57,7 @@ final class Leader implements AutoCloseable {
   private static final long MAX_JOB_LOG_BYTES = 8L << 20;
   private static final long MAX_TOTAL_LOG_BYTES = 64L << 20;
   private static final long REPLICA_CHOICE_INTERVAL_MILLIS = 500;
+  private static final long RECEIPT_INTERVAL_MILLIS = 1_000;
   static final long ARTIFACT_CLEANUP_INTERVAL_MILLIS = 10 * 60_000;
 
   private final ServerConfig config;
@@ -69,6 +72,8 @@ final class Leader implements AutoCloseable {
   private final TaskLogStore taskLogs = new TaskLogStore(MAX_JOB_LOG_BYTES, MAX_TOTAL_LOG_BYTES);
   private final TaskLogArchive taskLogArchive;
   private final Thread taskLogThread;
+  private final ReceiptStore receipts;
+  private final ReentrantLock receiptLock = new ReentrantLock();
 
   // Platform threads: file I/O would occupy the carriers of the connections' virtual threads.
   private final ExecutorService storageThreads =
@@ -117,6 +122,8 @@ final class Leader implements AutoCloseable {
     taskLogArchive =
         new TaskLogArchive(
             storage.getStateStore(), config.stateDirectory().resolve("task-logs"), taskLogs);
+    receipts =
+        new ReceiptStore(storage.getStateStore(), config.stateDirectory().resolve("receipts"));
     taskLogThread =
         Thread.ofPlatform().daemon().name("task-log-writer").unstarted(taskLogArchive::mirrorLogs);
     artifactServer =
@@ -179,6 +186,7 @@ final class Leader implements AutoCloseable {
   private void processEvents() throws InterruptedException {
     long nextTickMillis = 0;
     long nextReplicaChoiceMillis = 0;
+    long nextReceiptMillis = 0;
     long nextCleanupMillis = MonotonicClock.getMillis() + ARTIFACT_CLEANUP_INTERVAL_MILLIS;
     while (!ended) {
       Event event = events.poll(nextTickMillis - MonotonicClock.getMillis(), TimeUnit.MILLISECONDS);
@@ -209,6 +217,12 @@ final class Leader implements AutoCloseable {
         HostPreferences preferences = new HostPreferences(machine.chooseReplicaHosts(), List.of());
         runInBackground(() -> storage.getStateStore().setHostPreferences(preferences));
         nextReplicaChoiceMillis = nowMillis + REPLICA_CHOICE_INTERVAL_MILLIS;
+      }
+      if (nowMillis >= nextReceiptMillis) {
+        if (machine.hasDueReceipts() && !receiptLock.isLocked()) {
+          runInBackground(this::storeDueReceiptsOrWarn);
+        }
+        nextReceiptMillis = nowMillis + RECEIPT_INTERVAL_MILLIS;
       }
       if (nowMillis >= nextCleanupMillis) {
         runInBackground(this::deleteUnusedArtifacts);
@@ -346,6 +360,32 @@ final class Leader implements AutoCloseable {
 
   InventoryBudget getInventoryBudget() {
     return inventories;
+  }
+
+  ReceiptStore getReceipts() {
+    return receipts;
+  }
+
+  /** Returns the store once it has the receipt of each run that has been reported as committed. */
+  ReceiptStore storeDueReceipts() throws IOException {
+    receiptLock.lock();
+    try {
+      for (JobEnded run : call(new Request.ListDueReceipts())) {
+        receipts.storeReceipt(run);
+        call(new Request.ConfirmReceipt(run.getSubmission().getJob()));
+      }
+      return receipts;
+    } finally {
+      receiptLock.unlock();
+    }
+  }
+
+  private void storeDueReceiptsOrWarn() {
+    try {
+      storeDueReceipts();
+    } catch (IOException | NotLeaderException e) {
+      LOG.warn("A receipt stays in the log until it can be stored: {}", e.getMessage());
+    }
   }
 
   TaskLogStore getTaskLogs() {

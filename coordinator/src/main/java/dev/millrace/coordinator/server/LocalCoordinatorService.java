@@ -4,6 +4,8 @@ import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.event.RequestRejectedException;
+import dev.millrace.coordinator.core.view.JobReport;
+import dev.millrace.coordinator.core.view.RunSummary;
 import dev.millrace.coordinator.core.view.StageView;
 import dev.millrace.protocol.message.JobKey;
 import java.io.IOException;
@@ -55,6 +57,33 @@ final class LocalCoordinatorService implements CoordinatorService {
       leader.readTaskLogs(keys.get(index)).forEach(log -> logs.add(log.withStage(stage)));
     }
     return logs;
+  }
+
+  @Override
+  public List<RunSummary> listRuns(String jobId) {
+    try {
+      return role.awaitLeader().storeDueReceipts().listRuns(jobId);
+    } catch (IOException e) {
+      throw createRejection(e);
+    }
+  }
+
+  @Override
+  public JobReport readReceipt(String jobId, long runNumber) {
+    try {
+      return role.awaitLeader().storeDueReceipts().readReport(jobId, runNumber);
+    } catch (IOException e) {
+      throw createRejection(e);
+    }
+  }
+
+  @Override
+  public long expireReceipts(long epochMillis) {
+    try {
+      return role.awaitLeader().getReceipts().expireReceipts(epochMillis);
+    } catch (IOException e) {
+      throw createRejection(e);
+    }
   }
 
   @Override

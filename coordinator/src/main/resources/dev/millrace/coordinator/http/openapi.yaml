@@ -74,10 +74,33 @@ paths:
     get:
       operationId: getReport
       summary: Get a job's input files, output files and reconciliation
+      parameters:
+        - {name: run, in: query, description: The number of a committed run whose receipt to read, schema: {type: integer}}
       responses:
         "200":
           description: Success
           content: {application/json: {schema: {$ref: "#/components/schemas/JobReport"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs/{id}/runs:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: listRuns
+      summary: List the latest 200 committed runs of a job ID, without those whose receipts have expired
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/RunSummary"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/receipts:
+    delete:
+      operationId: expireReceipts
+      summary: Delete the receipts of old runs, as an administrator
+      parameters:
+        - {name: beforeEpochMillis, in: query, required: true, schema: {type: integer, format: int64}}
+      responses:
+        "200":
+          description: The number of deleted receipts
+          content: {application/json: {schema: {type: integer, format: int64}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/jobs/{id}/logs:
     parameters: [{name: id, in: path, required: true, schema: {type: string}}]
@@ -396,6 +419,26 @@ components:
       properties:
         uri: {type: string}
         length: {type: integer, format: int64}
+        version: {type: string}
+        modificationEpochMillis: {type: integer, format: int64}
+    Provenance:
+      type: object
+      properties:
+        inputUris: {type: array, items: {type: string}}
+        inputSnapshots: {type: object, additionalProperties: {type: string}}
+        fileChecksums: {type: object, additionalProperties: {type: string}}
+        parameters: {type: object, additionalProperties: {type: string}}
+        settings: {type: object, additionalProperties: {type: string}}
+        buildId: {type: string}
+        commitId: {type: string}
+    RunSummary:
+      type: object
+      properties:
+        number: {type: integer}
+        user: {type: string}
+        endEpochMillis: {type: integer, format: int64}
+        inputRecords: {type: integer, format: int64}
+        outputRecords: {type: integer, format: int64}
     IssuedToken:
       type: object
       properties:
@@ -414,6 +457,7 @@ components:
         partitions: {type: array, items: {$ref: "#/components/schemas/PartitionView"}}
         outputFiles: {type: array, items: {$ref: "#/components/schemas/OutputFileView"}}
         reconciliation: {$ref: "#/components/schemas/Reconciliation"}
+        provenance: {oneOf: [{$ref: "#/components/schemas/Provenance"}, {type: "null"}]}
         committedRun: {$ref: "#/components/schemas/JobReport"}
     JobState:
       type: string

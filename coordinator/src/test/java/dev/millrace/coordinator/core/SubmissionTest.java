@@ -15,6 +15,7 @@ import dev.millrace.coordinator.core.view.JobReport;
 import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.core.view.PartitionView;
+import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.table.StorageResult;
@@ -278,6 +279,11 @@ class SubmissionTest {
     for (int index = 0; index < 10; index++) {
       limited.runJob(new ModelJob("job-" + index, 1, 1));
     }
+    limited.restartCoordinator();
+    List<JobEnded> dueReceipts = limited.sendRequest(new Request.ListDueReceipts());
+    assertThat(dueReceipts).hasSize(10);
+    dueReceipts.forEach(
+        run -> limited.sendRequest(new Request.ConfirmReceipt(run.getSubmission().getJob())));
     limited.runFor(100);
 
     assertThat(limited.compactLog()).isEqualTo(2 + 3 * 2);

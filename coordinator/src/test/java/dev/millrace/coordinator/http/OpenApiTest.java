@@ -7,6 +7,7 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.view.ClusterMetrics;
 import dev.millrace.coordinator.core.view.JobReport;
+import dev.millrace.coordinator.core.view.RunSummary;
 import dev.millrace.coordinator.core.view.TokenView;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.coordinator.http.api.ApiError;
@@ -44,6 +45,7 @@ class OpenApiTest {
           JobSubmission.class,
           Leadership.class,
           PriorityChange.class,
+          RunSummary.class,
           TokenRequest.class,
           TokenView.class,
           WorkerView.class);

@@ -8,6 +8,8 @@ import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.event.RequestRejectedException;
+import dev.millrace.coordinator.core.view.JobReport;
+import dev.millrace.coordinator.core.view.RunSummary;
 import dev.millrace.coordinator.server.AttemptLog;
 import dev.millrace.coordinator.server.CoordinatorService;
 import dev.millrace.coordinator.server.Leadership;
@@ -94,6 +96,21 @@ class RequestFuzzTest {
     @Override
     public List<AttemptLog> readLogs(Caller caller, String jobId) {
       return List.of();
+    }
+
+    @Override
+    public List<RunSummary> listRuns(String jobId) {
+      return List.of();
+    }
+
+    @Override
+    public JobReport readReceipt(String jobId, long runNumber) {
+      return call(new Request.GetReport(jobId));
+    }
+
+    @Override
+    public long expireReceipts(long epochMillis) {
+      return 0;
     }
 
     @Override

@@ -42,6 +42,7 @@ class JobRecordsIT {
               "logs bad",
               "status good",
               "report good",
+              "report good --run 1",
               "logs good")) {
         List<String> command = List.of((line + " --json").split(" "));
         assertThat(cluster.runCommand(command).stdout()).as(line).contains(SECRET);
@@ -57,7 +58,7 @@ class JobRecordsIT {
   }
 
   @Test
-  void keepsTaskLogsThroughFailoverAndRestart() throws Exception {
+  void keepsTaskLogsAndReceiptsThroughFailoverAndRestart() throws Exception {
     try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
       long pid = cluster.startNodes("--workers", 1).at("/coordinators/0/pid").asLong();
       runJob(cluster, List.of(), "job", "cat >&2").requireSuccess();
@@ -77,6 +78,31 @@ class JobRecordsIT {
       cluster.startNodes();
 
       assertThat(cluster.runCommand("logs", "job").stdout()).containsOnlyOnce(SECRET);
+
+      // The rerun reattaches and adds no receipt. The correction keeps the killed leader's run.
+      cluster
+          .runCommand(
+              List.of("run", "--job-id", "job", "--mapper", "cat >&2", "--reducer", "cat"),
+              List.of(
+                  "--input",
+                  directory.resolve("job-input"),
+                  "--output",
+                  directory.resolve("job"),
+                  "--max-attempts",
+                  1))
+          .requireSuccess();
+      runJob(cluster, List.of("--overwrite", "--param", "rate=2"), "job", "cat").requireSuccess();
+      assertThat(cluster.queryJson("receipts", "list", "job").findValuesAsText("outputRecords"))
+          .containsExactly("0", "1");
+      assertThat(cluster.runCommand("report", "job", "--run", 1).stdout()).contains("cat >&2");
+      assertThat(
+              cluster
+                  .queryJson("report", "job", "--run", 2)
+                  .at("/provenance/parameters/rate")
+                  .asText())
+          .isEqualTo("2");
+      assertThat(cluster.queryJson("receipts", "expire", "--before", "9999-01-01").asInt())
+          .isEqualTo(2);
     }
   }
 

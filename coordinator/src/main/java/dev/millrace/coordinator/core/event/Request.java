@@ -7,6 +7,7 @@ import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.core.view.TokenView;
 import dev.millrace.coordinator.core.view.WorkerView;
+import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
@@ -45,6 +46,11 @@ public sealed interface Request<T> {
   record AwaitJob(String jobId, long timeoutMillis) implements Request<JobStatus> {}
 
   record GetReport(String jobId) implements Request<JobReport> {}
+
+  /** Lists the runs whose commit is durable and whose receipt may not be stored, oldest first. */
+  record ListDueReceipts() implements Request<List<JobEnded>> {}
+
+  record ConfirmReceipt(JobKey run) implements Request<Boolean> {}
 
   record GetTimeline(String jobId) implements Request<List<AttemptView>> {}
 

@@ -124,7 +124,7 @@ public final class JobQueries {
     return buildEndedStatus(getEndedJob(jobId), registry.getActivity(jobId));
   }
 
-  private static JobStatus buildEndedStatus(JobEnded job, JobActivity activity) {
+  static JobStatus buildEndedStatus(JobEnded job, JobActivity activity) {
     int reducerCount =
         KeyCheckPartition.countReducers(
             job.getTotals().getReducerCount(),
@@ -162,12 +162,7 @@ public final class JobQueries {
                 .build();
     JobEnded committed = state.getHistory().findEarlierCommit(jobId);
     return JobReports.buildReport(
-        getStatus(jobId),
-        files,
-        committed == null
-            ? null
-            : JobReports.buildReport(
-                buildEndedStatus(committed, JobActivity.NONE), committed, null));
+        getStatus(jobId), files, committed == null ? null : Receipts.buildReport(committed));
   }
 
   private JobEnded getEndedJob(String jobId) {

@@ -16,6 +16,7 @@ import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.log.RerunState;
 import dev.millrace.protocol.message.JobKey;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -347,6 +348,16 @@ public final class JobRegistry implements JobDriver.EndListener {
             .addAllInputFiles(ledger.getInputFiles())
             .addAllPartitions(driver.listPartitions());
     driver.rerun.addOutcome(ended);
+    if (failure == null) {
+      JobEnded earlier = state.getHistory().findEarlierCommit(ledger.getId());
+      long earlierMillis = earlier == null ? 0 : earlier.getReceiptEpochMillis();
+      // A rerun that has reattached publishes nothing, and shares the earlier run's receipt.
+      boolean isNew = ended.getSubmission().getRerunState() != RerunState.RERUN_REATTACHED;
+      ended
+          .setIsReceiptDue(isNew)
+          .setReceiptEpochMillis(
+              isNew ? Math.max(clock.getEpochMillis(), earlierMillis + 1) : earlierMillis);
+    }
     outbox.appendRecord(LogRecord.newBuilder().setJobEnded(ended));
     // After the record, which the messages that remove the job from workers must wait for.
     history.addLedger(

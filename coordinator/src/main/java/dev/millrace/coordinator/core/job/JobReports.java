@@ -13,6 +13,7 @@ import dev.millrace.table.WinnerFile;
 import dev.millrace.table.layout.StagingLayout;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the per-file parts of a job's report. */
@@ -28,7 +29,13 @@ final class JobReports {
     return new JobReport(
         status,
         job.getInputFilesList().stream()
-            .map(file -> new JobReport.InputFileView(file.getUri(), file.getLength()))
+            .map(
+                file ->
+                    new JobReport.InputFileView(
+                        file.getUri(),
+                        file.getLength(),
+                        file.getFileId(),
+                        TimeUnit.NANOSECONDS.toMillis(file.getModificationTimeNanos())))
             .toList(),
         List.copyOf(job.getSubmission().getPlan().getSkippedInputUrisList()),
         job.getPartitionsList().stream().map(JobReports::toView).toList(),
@@ -40,6 +47,7 @@ final class JobReports {
                         .map(file -> toFileView(partition.getIndex(), file)))
             .toList(),
         Reconciler.buildView(job.getTotals()),
+        Receipts.buildProvenance(job),
         committedRun);
   }
 

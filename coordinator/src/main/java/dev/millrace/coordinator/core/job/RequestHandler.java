@@ -98,6 +98,12 @@ public final class RequestHandler {
       case Request.ListJobs() -> outbox.sendReply(id, queries.listJobs());
       case Request.GetJob(String jobId) -> queries.sendStatus(id, jobId);
       case Request.GetReport(String jobId) -> outbox.sendReply(id, queries.getReport(jobId));
+      case Request.ListDueReceipts() ->
+          sendReplyWhenDurable(id, state.getHistory().listDueReceipts());
+      case Request.ConfirmReceipt(JobKey run) -> {
+        outbox.appendRecord(LogRecord.newBuilder().setReceiptStored(run));
+        outbox.sendReply(id, true);
+      }
       case Request.GetTimeline(String jobId) ->
           outbox.sendReply(
               id, registry.getTimeline(queries.getSubmission(jobId).getRequest().getJobId()));

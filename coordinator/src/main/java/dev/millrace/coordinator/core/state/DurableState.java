@@ -75,6 +75,10 @@ public final class DurableState {
       case STAGING_TRACKED ->
           unownedStaging.put(record.getStagingTracked().getJob(), record.getStagingTracked());
       case STAGING_UNTRACKED -> unownedStaging.remove(record.getStagingUntracked().getJob());
+      case RECEIPT_DUE ->
+          history.dueReceipts.put(
+              record.getReceiptDue().getSubmission().getJob(), record.getReceiptDue());
+      case RECEIPT_STORED -> history.dueReceipts.remove(record.getReceiptStored());
       case REPORT_TRIMMED -> history.trimReport(record.getReportTrimmed());
       case JOB_EVICTED -> history.removeJob(record.getJobEvicted());
       case TOKEN_ISSUED -> {

@@ -8,6 +8,7 @@ import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.ReportTrimmed;
 import dev.millrace.protocol.log.StagingDeleted;
+import dev.millrace.protocol.message.JobKey;
 import dev.millrace.table.ContentDigest;
 import java.util.Collections;
 import java.util.HashSet;
@@ -24,6 +25,7 @@ public final class JobHistory {
   private final SequencedMap<String, JobEnded> jobsById = new LinkedHashMap<>();
   private final Set<String> jobIdsWithStaging = new HashSet<>();
   private final Map<String, JobEnded> earlierCommitsById = new TreeMap<>();
+  final Map<JobKey, JobEnded> dueReceipts = new LinkedHashMap<>();
   final CommitChain commits = new CommitChain();
   private long heapBytes;
 
@@ -65,7 +67,16 @@ public final class JobHistory {
     return heapBytes;
   }
 
-  void addJob(JobEnded job) {
+  /** Returns the committed runs whose receipts may not be stored yet, even evicted ones. */
+  public List<JobEnded> listDueReceipts() {
+    return List.copyOf(dueReceipts.values());
+  }
+
+  void addJob(JobEnded ended) {
+    JobEnded job = ended.toBuilder().clearIsReceiptDue().build();
+    if (ended.getIsReceiptDue()) {
+      dueReceipts.put(job.getSubmission().getJob(), job);
+    }
 
     String jobId = job.getSubmission().getRequest().getJobId();
     jobsById.put(jobId, job);
@@ -118,6 +129,9 @@ public final class JobHistory {
   }
 
   void writeSnapshot(Snapshot snapshot) {
+    dueReceipts
+        .values()
+        .forEach(run -> snapshot.addRecord(LogRecord.newBuilder().setReceiptDue(run)));
     earlierCommitsById.forEach(
         (jobId, job) -> {
           snapshot.addRecord(LogRecord.newBuilder().setJobEnded(job));

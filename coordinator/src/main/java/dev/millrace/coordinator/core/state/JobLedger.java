@@ -508,18 +508,18 @@ public final class JobLedger {
     if (plan.hasPipeline()) {
       return plan.getPipeline().getInputFilesList();
     }
-    Map<String, Long> lengths = new LinkedHashMap<>();
+    Map<String, InputRange> rangesByUri = new LinkedHashMap<>();
     for (PlannedSplit split : plan.getSplitsList()) {
-      split
-          .getRangesList()
-          .forEach(range -> lengths.putIfAbsent(range.getUri(), range.getFileLength()));
+      split.getRangesList().forEach(range -> rangesByUri.putIfAbsent(range.getUri(), range));
     }
-    return lengths.entrySet().stream()
+    return rangesByUri.values().stream()
         .map(
-            file ->
+            range ->
                 InputFileSummary.newBuilder()
-                    .setUri(file.getKey())
-                    .setLength(file.getValue())
+                    .setUri(range.getUri())
+                    .setLength(range.getFileLength())
+                    .setFileId(range.getFileId())
+                    .setModificationTimeNanos(range.getModificationTimeNanos())
                     .build())
         .toList();
   }

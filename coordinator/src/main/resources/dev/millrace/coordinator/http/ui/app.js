@@ -45,11 +45,12 @@ function decodeJobId(text) {
 }
 
 function createPage(caller) {
-  const [, section, id] = location.hash.split("/");
+  const [, section, id, runNumber] = location.hash.split("/");
   document.querySelector("#jobs-link").classList.toggle("selected", section !== "workers");
   document.querySelector("#workers-link").classList.toggle("selected", section === "workers");
   if (section === "workers") return createWorkersPage();
-  return section === "jobs" && id ? createJobPage(decodeJobId(id), caller) : createJobsPage();
+  if (section !== "jobs" || !id) return createJobsPage();
+  return createJobPage(decodeJobId(id), caller, Number(runNumber) || null);
 }
 
 function showCaller(caller) {

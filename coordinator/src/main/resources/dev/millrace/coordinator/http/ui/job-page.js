@@ -2,14 +2,18 @@ import { callApi, formatJson } from "./api.js";
 import {
   createBadge,
   createButton,
+  createCard,
   createElement,
   createFilter,
+  createLink,
+  createNotice,
+  createTable,
   isActive,
   matchesFilter,
   PagedTable,
   updateChildren,
 } from "./components.js";
-import { formatAttemptName, formatBytes, formatCount } from "./format.js";
+import { formatAttemptName, formatBytes, formatCount, formatTime } from "./format.js";
 import { canActAsOwner, JobActions } from "./job-actions.js";
 import * as sections from "./job-sections.js";
 import { PartitionChart } from "./partition-chart.js";
@@ -55,8 +59,39 @@ function downloadReport(report) {
   URL.revokeObjectURL(href);
 }
 
-export function createJobPage(jobId, caller) {
+function createRunList(path, runs) {
+  const columns = [
+    ["Run", (run) => createLink(`#${path}/${run.number}`, `Run ${run.number}`)],
+    ["User", (run) => run.user],
+    ["Committed", (run) => formatTime(run.endEpochMillis)],
+    ["Input records", (run) => formatCount(run.inputRecords), "numeric"],
+    ["Output records", (run) => formatCount(run.outputRecords), "numeric"],
+  ];
+  return runs.length > 0 && createCard("Committed runs", createTable(columns, runs.toReversed()));
+}
+
+function createProvenance({ provenance }) {
+  if (!provenance) return null;
+  const listRows = (label, values) =>
+    Object.entries(values).map(([name, value]) => [`${label} ${name}`, value]);
+  const columns = [
+    ["Name", ([name]) => name],
+    ["Value", ([, value]) => createElement("code", value)],
+  ];
+  const rows = [
+    ...listRows("Snapshot of", provenance.inputSnapshots),
+    ...listRows("SHA-256 of", provenance.fileChecksums),
+    ...listRows("Parameter", provenance.parameters),
+  ];
+  return rows.length > 0 && createCard("Code and parameters", createTable(columns, rows));
+}
+
+/** Shows the job's latest run, or with a `runNumber` the receipt of that committed run. */
+export function createJobPage(jobId, caller, runNumber) {
   const path = `/jobs/${encodeURIComponent(jobId)}`;
+  const runList = createElement("div.runs");
+  const content = Object.assign(createElement("div.stack"), { hidden: true });
+  let runsVersion = null;
   const heading = createElement("div.spacer");
   const actions = new JobActions(path, caller);
   const overview = createElement("div.stack");
@@ -99,18 +134,31 @@ export function createJobPage(jobId, caller) {
   /** An ended job changes only when its ID is run again. */
   async function isUnchanged() {
     if (!report || isActive(report.status)) return false;
+    if (runNumber) return true;
     if (attempts.some((attempt) => attempt.state === "RUNNING")) return false;
     return (await callApi(path)).submitEpochMillis === report.status.submitEpochMillis;
   }
 
-  async function refreshData(takeoverEpochMillis) {
+  /** Receipts outlive the history, and are read from storage, which the page does not wait for. */
+  async function refreshRuns() {
+    const version = `${report?.status.endEpochMillis}`;
+    if (version === runsVersion) return;
+    runsVersion = version;
+    const runs = await callApi(`${path}/runs`).catch(() => null);
+    if (runs) updateChildren(runList, createRunList(path, runs));
+    else runsVersion = null;
+  }
+
+  async function refreshJob(takeoverEpochMillis) {
     if (await isUnchanged()) return;
-    const newReport = await callApi(`${path}/report`);
+    const newReport = await callApi(`${path}/report${runNumber ? `?run=${runNumber}` : ""}`);
     const job = newReport.status;
-    const newAttempts = sections.hasTooManyTasks(job) ? [] : await callApi(`${path}/attempts`);
+    const hasAttempts = !runNumber && !sections.hasTooManyTasks(job);
+    const newAttempts = hasAttempts ? await callApi(`${path}/attempts`) : [];
     const isOwner = canActAsOwner(caller, job);
-    logs = isOwner ? orderLogs(await callApi(`${path}/logs`), newAttempts) : null;
+    logs = isOwner && !runNumber ? orderLogs(await callApi(`${path}/logs`), newAttempts) : null;
     [report, attempts] = [newReport, newAttempts];
+    content.hidden = false;
 
     updateChildren(heading, sections.createHeading(job));
     actions.updateJob(job);
@@ -120,7 +168,9 @@ export function createJobPage(jobId, caller) {
       sections.createCommittedRunNotice(report),
       sections.createStatistics(job),
       sections.createStages(job),
-      sections.createTimelineNotice(job, attempts, takeoverEpochMillis),
+      runNumber
+        ? createNotice("accent", `Receipt of run ${runNumber}`, createLink(`#${path}`, "Latest run"))
+        : sections.createTimelineNotice(job, attempts, takeoverEpochMillis),
     );
     timeline.updateData(job, attempts);
     partitionChart.updateData(job, report.partitions, attempts);
@@ -129,7 +179,12 @@ export function createJobPage(jobId, caller) {
       sections.createReconciliation(report),
       sections.createTimeBreakdown(job),
     );
-    updateChildren(details, sections.createErrors(job), sections.createCounters(job, isOwner));
+    updateChildren(
+      details,
+      sections.createErrors(job),
+      sections.createCounters(job, isOwner),
+      createProvenance(report),
+    );
     renderFiles(isOwner);
     renderLogs();
   }
@@ -141,10 +196,10 @@ export function createJobPage(jobId, caller) {
       table.element,
     );
   const downloadButton = createButton("Download report", () => report && downloadReport(report));
-  const elements = [
+  content.append(
     createElement("div.row", heading, actions.element, downloadButton),
     overview,
-    timeline.element,
+    ...(runNumber ? [] : [timeline.element]),
     createElement("div.columns", partitionChart.element, measurements),
     details,
     createElement(
@@ -152,7 +207,9 @@ export function createJobPage(jobId, caller) {
       createTableCard("inputs", "Input", null, inputTable),
       createTableCard("outputs", "Output", outputLocation, outputTable),
     ),
-    createTableCard("logs", "Task logs", logFilter, logTable),
-  ];
-  return { title: jobId, elements, refreshData };
+    ...(runNumber ? [] : [createTableCard("logs", "Task logs", logFilter, logTable)]),
+  );
+  const refreshData = (takeoverEpochMillis) =>
+    refreshJob(takeoverEpochMillis).finally(() => void refreshRuns());
+  return { title: jobId, elements: [content, runList], refreshData };
 }

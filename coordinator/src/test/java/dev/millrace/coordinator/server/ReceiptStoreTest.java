@@ -1,0 +1,108 @@
+package dev.millrace.coordinator.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.millrace.coordinator.core.job.Receipts;
+import dev.millrace.coordinator.core.state.DurableState;
+import dev.millrace.coordinator.core.view.JobReport;
+import dev.millrace.coordinator.core.view.RunSummary;
+import dev.millrace.protocol.log.JobEnded;
+import dev.millrace.protocol.log.JobEvicted;
+import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.storage.StoragePath;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class ReceiptStoreTest {
+  private static final String JOB_ID = "bill:1";
+
+  private final FlatObjectStore objects = new FlatObjectStore();
+  private final ReceiptStore receipts = new ReceiptStore(objects, StoragePath.parse("/receipts"));
+
+  @Test
+  void storesOneImmutableReceiptForEachRun() throws IOException {
+    for (long epochMillis : new long[] {999, 1_000, 999}) {
+      receipts.storeReceipt(buildRun(epochMillis).build());
+    }
+    receipts.storeReceipt(buildRun(1_000).clearInputFiles().build());
+
+    assertThat(receipts.listRuns(JOB_ID))
+        .extracting(RunSummary::endEpochMillis)
+        .containsExactly(999L, 1_000L);
+    assertThat(receipts.readReport(JOB_ID, 2).inputFiles())
+        .containsExactly(new JobReport.InputFileView("s3://logs/a", 0, "etag-1000", 0));
+    assertThat(receipts.listRuns("bill")).isEmpty();
+  }
+
+  @Test
+  void expiryKeepsTheNumbersOfLaterRuns() throws IOException {
+    for (int epochMillis = 1; epochMillis <= 3; epochMillis++) {
+      receipts.storeReceipt(buildRun(epochMillis).build());
+    }
+
+    assertThat(receipts.expireReceipts(3)).isEqualTo(2);
+    assertThat(receipts.listRuns(JOB_ID)).extracting(RunSummary::number).containsExactly(3);
+    assertThatThrownBy(() -> receipts.readReport(JOB_ID, 2)).hasMessageContaining("has expired");
+    assertThat(receipts.expireReceipts(4)).isEqualTo(1);
+    assertThat(objects.getKeys()).isEmpty();
+  }
+
+  @Test
+  void omitsSecrets() {
+    JobEnded.Builder run = buildRun(1);
+    run.getSubmissionBuilder()
+        .getPlanBuilder()
+        .getTableOutputBuilder()
+        .setSealedCatalogOptions(ByteString.copyFromUtf8("hunter2"));
+    run.getSubmissionBuilder()
+        .getRequestBuilder()
+        .setSealedCatalogOptions(ByteString.copyFromUtf8("hunter2"))
+        .getProgramBuilder()
+        .putParameters("DB_PASSWORD", "hunter2")
+        .putParameters("database", "jdbc:pg://ana:hunter2@db:5/x?password=hunter2&ssl")
+        .putParameters("tokenizer", "http://host:80/words");
+
+    JobEnded receipt = Receipts.removeSecrets(run.build());
+
+    assertThat(receipt.toString())
+        .doesNotContain("hunter2")
+        .contains("ana:(redacted)@db:5/x?password=(redacted)&ssl", "http://host:80/words");
+  }
+
+  @Test
+  void aDueReceiptSurvivesEvictionAndCompaction() throws IOException {
+    var state = new DurableState();
+    state.applyRecord(
+        LogRecord.newBuilder().setJobEnded(buildRun(1).setIsReceiptDue(true)).build());
+    state.applyRecord(
+        LogRecord.newBuilder().setJobEvicted(JobEvicted.newBuilder().setJobId(JOB_ID)).build());
+    state.applyRecord(
+        LogRecord.newBuilder().setJobEnded(buildRun(2).setIsReceiptDue(true)).build());
+    state.applyRecord(
+        LogRecord.newBuilder().setReceiptStored(buildRun(2).getSubmission().getJob()).build());
+
+    var successor = new DurableState();
+    for (ByteString record : state.createSnapshot()) {
+      successor.applyRecord(LogRecord.parseFrom(record));
+    }
+
+    assertThat(successor.getHistory().listDueReceipts()).containsExactly(buildRun(1).build());
+  }
+
+  private static JobEnded.Builder buildRun(long epochMillis) {
+    JobEnded.Builder run =
+        JobEnded.newBuilder()
+            .setCommitted(true)
+            .setEndEpochMillis(epochMillis)
+            .setReceiptEpochMillis(epochMillis);
+    run.addInputFilesBuilder().setUri("s3://logs/a").setFileId("etag-" + epochMillis);
+    run.getSubmissionBuilder()
+        .setJob(JobKey.newBuilder().setLow(-epochMillis))
+        .getRequestBuilder()
+        .setJobId(JOB_ID);
+    return run;
+  }
+}
