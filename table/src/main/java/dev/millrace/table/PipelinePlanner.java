@@ -24,16 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Plans each stage of a pipeline as an ordinary job, and then a last one that only commits. */
-public final class PipelinePlanner {
-  private final TableScan scan;
-  private final JobRequest request;
-  private final PipelineGraph graph;
-
-  private PipelinePlanner(TableScan scan, JobRequest request, PipelineGraph graph) {
-    this.scan = scan;
-    this.request = request;
-    this.graph = graph;
-  }
+public record PipelinePlanner(TableScan scan, JobRequest request, PipelineGraph graph) {
 
   /**
    * Returns the planner of a request, or empty for a single job.

@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Builds the command line of each node, and starts nodes in parallel. */
-final class NodeLauncher {
+record NodeLauncher(ClusterDirectory directory, LocalClusterSpec spec) {
   /** The keys that a local cluster sets for each node, whatever its settings say. */
   static final List<ConfigKey<?>> ASSIGNED_KEYS =
       List.of(
@@ -34,14 +34,6 @@ final class NodeLauncher {
           ConfigKeys.KEY_DIRECTORY);
 
   private static final int MAX_HDFS_REPLICATION = 3;
-
-  private final ClusterDirectory directory;
-  private final LocalClusterSpec spec;
-
-  NodeLauncher(ClusterDirectory directory, LocalClusterSpec spec) {
-    this.directory = directory;
-    this.spec = spec;
-  }
 
   /** Starts those of {@code nodes} that are not running, and returns their processes. */
   Map<LocalNode, Process> startDeadNodes(List<LocalNode> nodes) {

@@ -5,11 +5,7 @@ import com.sun.source.tree.CompilationUnitTree;
 import com.sun.source.tree.MethodInvocationTree;
 import com.sun.source.util.JavacTask;
 import com.sun.source.util.SourcePositions;
-import com.sun.source.util.TaskEvent;
-import com.sun.source.util.TaskListener;
 import com.sun.source.util.TreePath;
-import com.sun.source.util.TreePathScanner;
-import com.sun.source.util.Trees;
 import dev.millrace.api.Output;
 import dev.millrace.runtime.bytecode.GenericWrite;
 import java.lang.constant.ClassDesc;
@@ -28,30 +24,17 @@ import javax.lang.model.type.TypeVariable;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the argument types of the calls of {@code Output.write}. */
-final class GenericWriteCollector extends TreePathScanner<@Nullable Void, @Nullable Void>
-    implements TaskListener {
-  private final JavacTask task;
-  private final Trees trees;
+final class GenericWriteCollector extends AnalyzedTreeScanner {
   private final List<GenericWrite> writes = new ArrayList<>();
   private boolean hasErasedArgument;
 
   GenericWriteCollector(JavacTask task) {
-    this.task = task;
-    trees = Trees.instance(task);
+    super(task);
   }
 
   /** Returns no call if the bytecode has the types of all arguments. */
   List<GenericWrite> listWrites() {
     return hasErasedArgument ? List.copyOf(writes) : List.of();
-  }
-
-  @Override
-  public void finished(TaskEvent event) {
-    TreePath path =
-        event.getKind() == TaskEvent.Kind.ANALYZE ? trees.getPath(event.getTypeElement()) : null;
-    if (path != null) {
-      scan(path, null);
-    }
   }
 
   @Override

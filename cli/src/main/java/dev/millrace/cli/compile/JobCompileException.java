@@ -2,7 +2,6 @@ package dev.millrace.cli.compile;
 
 /** A job that cannot be submitted. The message is complete and needs no stack trace. */
 public final class JobCompileException extends Exception {
-  private static final long serialVersionUID = 1;
 
   JobCompileException(String message) {
     super(message);

@@ -6,11 +6,7 @@ import com.sun.source.tree.MemberSelectTree;
 import com.sun.source.tree.MethodInvocationTree;
 import com.sun.source.tree.Tree;
 import com.sun.source.util.JavacTask;
-import com.sun.source.util.TaskEvent;
-import com.sun.source.util.TaskListener;
 import com.sun.source.util.TreePath;
-import com.sun.source.util.TreePathScanner;
-import com.sun.source.util.Trees;
 import dev.millrace.api.Text;
 import dev.millrace.runtime.bytecode.TextComparisons;
 import java.util.ArrayList;
@@ -39,8 +35,7 @@ import org.jspecify.annotations.Nullable;
  * Makes it a compile error to compare a {@code Text} with a {@code String}, or to look one up among
  * the other. {@code TextChecks} covers what the static types do not show.
  */
-final class TextComparisonCheck extends TreePathScanner<@Nullable Void, @Nullable Void>
-    implements TaskListener {
+final class TextComparisonCheck extends AnalyzedTreeScanner {
   private static final Set<String> UTILITY_CLASSES =
       Set.of(
           "java.util.Objects",
@@ -67,21 +62,8 @@ final class TextComparisonCheck extends TreePathScanner<@Nullable Void, @Nullabl
   /** Ends the descent into a recursive type. */
   private static final int MAX_TYPE_DEPTH = 6;
 
-  private final JavacTask task;
-  private final Trees trees;
-
   TextComparisonCheck(JavacTask task) {
-    this.task = task;
-    trees = Trees.instance(task);
-  }
-
-  @Override
-  public void finished(TaskEvent event) {
-    TreePath path =
-        event.getKind() == TaskEvent.Kind.ANALYZE ? trees.getPath(event.getTypeElement()) : null;
-    if (path != null) {
-      scan(path, null);
-    }
+    super(task);
   }
 
   @Override

@@ -26,7 +26,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** Runs typical commands on a temporary cluster while each JVM records the classes that it uses. */
-final class TrainingRun {
+record TrainingRun(Path directory, TemporaryCluster cluster) {
   private static final int FILE_COUNT = 3;
   private static final int SMALL_FILE_EVENT_COUNT = 30;
 
@@ -36,14 +36,6 @@ final class TrainingRun {
   private static final List<String> EXAMPLES =
       List.of("BillingRollup", "BillingRollupPlain", "GroupByUser");
   private static final Duration EXECUTOR_EXIT_TIMEOUT = Duration.ofMinutes(10);
-
-  private final Path directory;
-  private final TemporaryCluster cluster;
-
-  private TrainingRun(Path directory, TemporaryCluster cluster) {
-    this.directory = directory;
-    this.cluster = cluster;
-  }
 
   static void runCommands(Path executorCacheFile) throws IOException {
     try (var directory = TemporaryDirectory.create()) {

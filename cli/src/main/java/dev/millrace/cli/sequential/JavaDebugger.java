@@ -10,9 +10,7 @@ import dev.millrace.cli.support.Formats;
 import dev.millrace.format.record.TaskFailure;
 import java.io.File;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -41,13 +39,11 @@ public final class JavaDebugger {
       throws IOException, InterruptedException {
     Path definitionFile = job.getScratchDirectory().resolve("job.json");
     new ObjectMapper().writeValue(definitionFile.toFile(), job.definition);
-    List<String> command = new ArrayList<>();
-    command.add(Distribution.getJdkProgram("java"));
+    List<String> command = SequentialRestart.buildJavaCommand(JavaDebugger.class);
     // A JVM with the debugging agent cannot use an ahead-of-time cache.
-    getJvmOptions().stream().filter(option -> !option.startsWith("-XX:AOT")).forEach(command::add);
-    command.add("-agentlib:jdwp=transport=dt_socket,server=y,suspend=y,address=127.0.0.1:0");
-    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
-    command.addAll(List.of(JavaDebugger.class.getName(), definitionFile.toString(), location));
+    command.removeIf(option -> option.startsWith("-XX:AOT"));
+    command.add(1, "-agentlib:jdwp=transport=dt_socket,server=y,suspend=y,address=127.0.0.1:0");
+    command.addAll(List.of(definitionFile.toString(), location));
     System.err.println(
         "Attach your IDE to the port below, or run: "
             + Distribution.getJdkProgram("jdb")
@@ -55,9 +51,5 @@ public final class JavaDebugger {
     Process process = new ProcessBuilder(command).inheritIO().start();
     Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
     return process.waitFor();
-  }
-
-  private static List<String> getJvmOptions() {
-    return ManagementFactory.getRuntimeMXBean().getInputArguments();
   }
 }

@@ -10,6 +10,7 @@ import dev.millrace.coordinator.http.api.JobSubmission;
 import dev.millrace.format.reader.SplitInput;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.runtime.javajob.RegionalDefaults;
 import dev.millrace.runtime.loader.ProgramLoader;
 import dev.millrace.runtime.program.JobProgram;
 import dev.millrace.runtime.sequential.SequentialPipeline;
@@ -41,14 +42,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -67,8 +65,7 @@ final class SequentialJob implements SequentialPipeline.Environment, AutoCloseab
   final PrintStream standardOutput = System.out;
 
   private final TableScan scan;
-  private final TimeZone userTimeZone = TimeZone.getDefault();
-  private final Locale userLocale = Locale.getDefault();
+  private final RegionalDefaults userDefaults = RegionalDefaults.readFromJvm();
   final JobSettings settings;
   private final TemporaryDirectory directory;
   private final List<JobProgram> hostedPrograms = new ArrayList<>();
@@ -104,8 +101,7 @@ final class SequentialJob implements SequentialPipeline.Environment, AutoCloseab
     }
     reportSkippedPaths(manifest.skippedPaths());
     directory = TemporaryDirectory.create();
-    TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
-    Locale.setDefault(Locale.ROOT);
+    RegionalDefaults.FOR_JOBS.applyToJvm();
     System.setOut(System.err);
   }
 
@@ -259,8 +255,7 @@ final class SequentialJob implements SequentialPipeline.Environment, AutoCloseab
   @Override
   public void close() {
     System.setOut(standardOutput);
-    Locale.setDefault(userLocale);
-    TimeZone.setDefault(userTimeZone);
+    userDefaults.applyToJvm();
     if (program != null) {
       program.close();
     }

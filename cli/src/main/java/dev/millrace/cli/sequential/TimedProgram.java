@@ -22,19 +22,11 @@ import java.util.function.ToIntFunction;
 /**
  * Enforces {@code --task-timeout} in this process. As on a cluster, waits for storage do not count.
  */
-final class TimedProgram implements JobProgram {
+record TimedProgram(JobProgram program, Duration timeout) implements JobProgram {
   private static final Duration TICK = Duration.ofMillis(100);
 
   /** User code that ignores its cancellation for this long ends the process. */
   private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(10);
-
-  private final JobProgram program;
-  private final Duration timeout;
-
-  TimedProgram(JobProgram program, Duration timeout) {
-    this.program = program;
-    this.timeout = timeout;
-  }
 
   @Override
   public void map(TaskContext context, InputSource input, RecordSink output) {

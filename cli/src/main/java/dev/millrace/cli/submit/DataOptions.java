@@ -105,8 +105,7 @@ public final class DataOptions {
       JobSettings settings =
           DeclaredExceptions.addToSettings(
               new JobSettings(program.settings()), badRecordExceptions);
-      return new PreparedProgram(
-          program.name(), settings.values(), program.parameters(), program.artifacts());
+      return program.withSettings(settings.values());
     } catch (IllegalArgumentException e) {
       throw new CommandException(
           ExitCode.USAGE, "invalid --bad-record-exception: " + e.getMessage(), e);

@@ -61,7 +61,7 @@ public record JobDefinition(
   public JobDefinition withPartitioning(
       Map<String, String> newSettings, @Nullable Integer newReducerCount) {
     return new JobDefinition(
-        new PreparedProgram(program.name(), newSettings, program.parameters(), program.artifacts()),
+        program.withSettings(newSettings),
         inputUris,
         outputUri,
         newReducerCount,

@@ -41,9 +41,7 @@ record PipelineInputs(PreparedProgram program, List<String> uris) {
     checkNames(graph.get().listInputNames(), indexesByName.keySet());
     Map<String, String> settings = new TreeMap<>(program.settings());
     indexesByName.forEach((name, indexes) -> PipelineGraph.bindInput(settings, name, indexes));
-    return new PipelineInputs(
-        new PreparedProgram(program.name(), settings, program.parameters(), program.artifacts()),
-        uris);
+    return new PipelineInputs(program.withSettings(settings), uris);
   }
 
   private static void addUri(
@@ -56,20 +54,18 @@ record PipelineInputs(PreparedProgram program, List<String> uris) {
     for (String name : expected) {
       if (!given.contains(name)) {
         throw new CommandException(
-            ExitCode.USAGE,
-            "the pipeline needs "
-                + (name.equals(PipelineGraph.DEFAULT_INPUT)
-                    ? "--input"
-                    : "--named-input " + name + "=URI"));
+            ExitCode.USAGE, "the pipeline needs " + formatOption(name, "=URI"));
       }
     }
     for (String name : given) {
       if (!expected.contains(name)) {
         throw new CommandException(
-            ExitCode.USAGE,
-            "no stage of the pipeline reads "
-                + (name.equals(PipelineGraph.DEFAULT_INPUT) ? "--input" : "--named-input " + name));
+            ExitCode.USAGE, "no stage of the pipeline reads " + formatOption(name, ""));
       }
     }
+  }
+
+  private static String formatOption(String name, String suffix) {
+    return name.equals(PipelineGraph.DEFAULT_INPUT) ? "--input" : "--named-input " + name + suffix;
   }
 }

@@ -14,4 +14,8 @@ public record PreparedProgram(
     String name,
     Map<String, String> settings,
     Map<String, String> parameters,
-    List<LocalArtifact> artifacts) {}
+    List<LocalArtifact> artifacts) {
+  public PreparedProgram withSettings(Map<String, String> newSettings) {
+    return new PreparedProgram(name, newSettings, parameters, artifacts);
+  }
+}

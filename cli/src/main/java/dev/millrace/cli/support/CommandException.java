@@ -4,7 +4,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An expected error, which ends a command with its message and without a stack trace. */
 public class CommandException extends RuntimeException {
-  private static final long serialVersionUID = 1;
 
   private final ExitCode exitCode;
 

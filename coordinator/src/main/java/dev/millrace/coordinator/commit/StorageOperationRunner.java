@@ -13,15 +13,9 @@ import dev.millrace.table.manifest.ListingScope;
 import java.util.function.Predicate;
 
 /** Performs the storage operations that the state machine requests. Thread-safe. */
-public final class StorageOperationRunner {
+public record StorageOperationRunner(ArtifactStore artifacts) {
   private interface Listing {
     StorageResult run(ListingScope scope) throws StorageException;
-  }
-
-  private final ArtifactStore artifacts;
-
-  public StorageOperationRunner(ArtifactStore artifacts) {
-    this.artifacts = artifacts;
   }
 
   /** {@code scan} and {@code committer} have the rights of the job's submitter. */

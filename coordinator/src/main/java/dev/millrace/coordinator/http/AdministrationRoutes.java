@@ -20,17 +20,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The routes for the cluster, its workers and its users' tokens. */
-final class AdministrationRoutes {
+record AdministrationRoutes(CoordinatorService service, SubmissionPolicy policy) {
   private static final Logger LOG = LoggerFactory.getLogger(AdministrationRoutes.class);
   private static final int TOKEN_ID_LENGTH = 12;
-
-  private final CoordinatorService service;
-  private final SubmissionPolicy policy;
-
-  AdministrationRoutes(CoordinatorService service, SubmissionPolicy policy) {
-    this.service = service;
-    this.policy = policy;
-  }
 
   List<Route> listRoutes() {
     return List.of(

@@ -15,16 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The routes for artifacts and jobs. */
-final class JobRoutes {
+record JobRoutes(CoordinatorService service, SubmissionPolicy policy) {
   private static final Logger LOG = LoggerFactory.getLogger(JobRoutes.class);
-
-  private final CoordinatorService service;
-  private final SubmissionPolicy policy;
-
-  JobRoutes(CoordinatorService service, SubmissionPolicy policy) {
-    this.service = service;
-    this.policy = policy;
-  }
 
   List<Route> listRoutes() {
     return List.of(

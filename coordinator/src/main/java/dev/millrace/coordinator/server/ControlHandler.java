@@ -23,7 +23,8 @@ import java.util.List;
  * of its inventory. A standby's probe starts with {@code Heartbeat}, which only a working leader
  * answers with {@code Ping}. A leader that cannot write the log refuses without {@code not_leader}.
  */
-final class ControlHandler implements MessageServer.Handler<WorkerMessage, CoordinatorMessage> {
+record ControlHandler(Role role, boolean isolatesUsers)
+    implements MessageServer.Handler<WorkerMessage, CoordinatorMessage> {
   /** Closes the connections of peers that vanished before the state machine knew of them. */
   static final Duration RECEIVE_TIMEOUT = Duration.ofSeconds(60);
 
@@ -31,14 +32,6 @@ final class ControlHandler implements MessageServer.Handler<WorkerMessage, Coord
   private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(5);
 
   private static final long SUCCESSOR_PROBE_INTERVAL_MILLIS = 3_000;
-
-  private final Role role;
-  private final boolean isolatesUsers;
-
-  ControlHandler(Role role, boolean isolatesUsers) {
-    this.role = role;
-    this.isolatesUsers = isolatesUsers;
-  }
 
   @Override
   public void handleConnection(MessageConnection<WorkerMessage, CoordinatorMessage> connection)

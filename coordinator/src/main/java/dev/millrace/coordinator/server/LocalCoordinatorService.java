@@ -14,14 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Passes clients' calls to this process's current leader. */
-final class LocalCoordinatorService implements CoordinatorService {
-  private final String coordinatorId;
-  private final Role role;
-
-  LocalCoordinatorService(String coordinatorId, Role role) {
-    this.coordinatorId = coordinatorId;
-    this.role = role;
-  }
+record LocalCoordinatorService(String coordinatorId, Role role) implements CoordinatorService {
 
   @Override
   public <T> T call(Request<T> request) {

@@ -222,7 +222,7 @@ class NamedInputTest {
                 createCommitter(storage),
                 new ArtifactStore(storage, state, LogPosition.getDefaultInstance()))
             .planJob(
-                new StorageOperation.PlanJob(JobKey.getDefaultInstance(), request),
+                new StorageOperation.PlanJob(JobKey.getDefaultInstance(), request, false),
                 new ListingScope());
     JobPlan.Builder plan = ((StorageResult.Planned) result).plan().toBuilder();
     plan.getPipelineBuilder().addFinishedStagesBuilder().getTotalsBuilder().setPlannedInputBytes(2);

@@ -54,7 +54,8 @@ class StorageOperationRunnerTest {
             .setOutputUri(directory.resolve("table/day=2").toString());
 
     var listed =
-        (StorageResult.Listed) runOperation(new StorageOperation.PlanJob(KEY, request.build()));
+        (StorageResult.Listed)
+            runOperation(new StorageOperation.PlanJob(KEY, request.build(), false));
 
     assertThat(listed.result())
         .isInstanceOfSatisfying(

@@ -46,7 +46,8 @@ class UnknownOutcomeTest {
             .addInputUris(Files.writeString(directory.resolve("input"), "a\n").toString())
             .setOutputUri(directory.resolve("table/output").toString())
             .build();
-    var listed = (StorageResult.Listed) runOperation(new StorageOperation.PlanJob(KEY, request));
+    var listed =
+        (StorageResult.Listed) runOperation(new StorageOperation.PlanJob(KEY, request, false));
     plan = ((StorageResult.Planned) listed.result()).plan();
     var creation = new StorageOperation.PrepareOutput(KEY, plan, Map.of(), 0, List.of());
     identity = ((StorageResult.Assembled) runOperation(creation)).commitHandle();

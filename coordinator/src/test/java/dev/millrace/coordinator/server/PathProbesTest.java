@@ -47,7 +47,7 @@ class PathProbesTest {
     var result = new CompletableFuture<StorageResult>();
     var operation =
         new StorageOperation.PlanJob(
-            JobKey.getDefaultInstance(), JobRequest.newBuilder().setOutputUri(URI).build());
+            JobKey.getDefaultInstance(), JobRequest.newBuilder().setOutputUri(URI).build(), false);
     try (var leader = new PathProbes(CONFIG, new DirectoryProbe(hungStorage));
         var hungStandby = new PathProbes(CONFIG, new DirectoryProbe(hungStorage));
         var standby = new PathProbes(CONFIG, new DirectoryProbe(new FileStorage()))) {

@@ -2,7 +2,6 @@ package dev.millrace.format.parquet;
 
 /** A file is corrupt or uses an unsupported feature. {@link ParquetReader} adds the file's name. */
 final class InvalidParquetException extends RuntimeException {
-  private static final long serialVersionUID = 1;
 
   InvalidParquetException(String problem) {
     super(problem);

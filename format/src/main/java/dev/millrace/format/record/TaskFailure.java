@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Ends a task attempt. The message is complete and is shown to the user without a stack trace. */
 public final class TaskFailure extends RuntimeException {
-  private static final long serialVersionUID = 1;
 
   /** Why the attempt failed. Each name is also a name of the protocol's {@code FailureCause}. */
   public enum Kind {

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Finds the header below any title, and refuses a file in which another line may be the header. */
-final class HeaderSearch {
+record HeaderSearch(String path, FirstRows sample, RowSplitter splitter) {
   /** A row with more values is a title only if it does not fit the rows below it. */
   private static final int MAX_TITLE_WIDTH = 2;
 
@@ -27,16 +27,6 @@ final class HeaderSearch {
 
   private static final Pattern QUOTED_NAME = Pattern.compile("\"([^\"]|\"\")*+\"");
   private static final Pattern MISSING_VALUE = Pattern.compile("(?i)n/?a|none|-");
-
-  private final String path;
-  private final FirstRows sample;
-  private final RowSplitter splitter;
-
-  HeaderSearch(String path, FirstRows sample, RowSplitter splitter) {
-    this.path = path;
-    this.sample = sample;
-    this.splitter = splitter;
-  }
 
   /** Returns whether the file has the name and the first line of an output with one column. */
   private boolean isSingleColumnOutput() {

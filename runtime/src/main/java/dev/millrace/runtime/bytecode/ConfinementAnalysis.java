@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
-import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.instruction.ExceptionCatch;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
@@ -67,12 +66,8 @@ public final class ConfinementAnalysis {
   }
 
   private boolean isConfined(ClassModel model) {
-    for (PoolEntry entry : model.constantPool()) {
-      if (entry instanceof MemberRefEntry member && !isConfined(member)) {
-        return false;
-      }
-    }
-    return !catchesError(model)
+    return !InstructionRewriter.refersTo(model, member -> !isConfined(member))
+        && !catchesError(model)
         && classes.findSupertypes(model.thisClass().asInternalName()).stream()
             .allMatch(name -> stateAnalysis.isConfinedClass(name) || isHarmless(name));
   }

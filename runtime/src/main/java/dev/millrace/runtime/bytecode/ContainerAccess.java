@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Lets {@link TextChecks} read a job's collections and maps without running the job's code. */
@@ -58,33 +57,23 @@ final class ContainerAccess {
           "getValue");
 
   private static final ClassValue<Boolean> HAS_STANDARD_READS =
-      new ClassValue<>() {
-        @Override
-        protected Boolean computeValue(Class<?> type) {
-          return hasStandardReads(type);
-        }
-      };
+      new ClassCache<>(ContainerAccess::hasStandardReads);
 
   private static final ClassValue<Set<String>> OVERRIDDEN_LOOKUPS =
-      new ClassValue<>() {
-        @Override
-        protected Set<String> computeValue(Class<?> type) {
-          return listOverriddenLookups(type);
-        }
-      };
+      new ClassCache<>(ContainerAccess::listOverriddenLookups);
 
   private static final ClassValue<Optional<MethodHandle>> SUPER_ACCESSORS =
-      cacheSuperMethod(
+      new ClassCache<>(
           type ->
               Map.class.isAssignableFrom(type)
                   ? findSuperMethod(type, "keySet", MethodType.methodType(Set.class))
                   : findSuperMethod(type, "spliterator", MethodType.methodType(Spliterator.class)));
 
   private static final ClassValue<Optional<MethodHandle>> SUPER_GETTERS =
-      cacheSuperMethod(type -> findSuperMethod(type, "get", MethodType.genericMethodType(1)));
+      new ClassCache<>(type -> findSuperMethod(type, "get", MethodType.genericMethodType(1)));
 
   private static final ClassValue<Optional<MethodHandle>> SUPER_TESTS =
-      cacheSuperMethod(
+      new ClassCache<>(
           type ->
               findSuperMethod(
                   type,
@@ -135,16 +124,6 @@ final class ContainerAccess {
     } catch (Throwable _) {
       return null; // Another thread of the job is changing it.
     }
-  }
-
-  private static ClassValue<Optional<MethodHandle>> cacheSuperMethod(
-      Function<Class<?>, Optional<MethodHandle>> finder) {
-    return new ClassValue<>() {
-      @Override
-      protected Optional<MethodHandle> computeValue(Class<?> type) {
-        return finder.apply(type);
-      }
-    };
   }
 
   private static Optional<MethodHandle> findSuperMethod(

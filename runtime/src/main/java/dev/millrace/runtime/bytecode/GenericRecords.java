@@ -12,12 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads and copies the records in which a component can be a {@code Text} or a {@code String}. */
 final class GenericRecords {
   private static final ClassValue<List<Field>> FIELDS =
-      new ClassValue<>() {
-        @Override
-        protected List<Field> computeValue(Class<?> type) {
-          return listFields(type);
-        }
-      };
+      new ClassCache<>(GenericRecords::listFields);
 
   private GenericRecords() {}
 

@@ -11,8 +11,6 @@ import java.lang.classfile.MethodModel;
 import java.lang.classfile.attribute.StackMapTableAttribute;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
-import java.lang.classfile.instruction.InvokeInstruction;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -36,25 +34,6 @@ public final class InstructionRewriter {
       }
     }
     return false;
-  }
-
-  /** Replaces each matching call. Returns {@code classFile} itself if it has none. */
-  public static byte[] rewriteCalls(
-      byte[] classFile,
-      Predicate<MemberRefEntry> filter,
-      BiConsumer<CodeBuilder, InvokeInstruction> replacement) {
-    ClassModel model = ClassFile.of().parse(classFile);
-    CodeTransform rewriter =
-        (code, element) -> {
-          if (element instanceof InvokeInstruction call && filter.test(call.method())) {
-            replacement.accept(code, call);
-          } else {
-            code.with(element);
-          }
-        };
-    return refersTo(model, filter)
-        ? applyTransform(model, createTransform(_ -> true, rewriter))
-        : classFile;
   }
 
   /** Returns a transform that passes the code of the selected methods through {@code rewriter}. */

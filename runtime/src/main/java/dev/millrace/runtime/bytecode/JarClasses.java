@@ -6,9 +6,11 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.MethodModel;
-import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.constantpool.MethodHandleEntry;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -74,11 +76,7 @@ public final class JarClasses {
   }
 
   public List<String> getBinaryNames() {
-    List<String> names = new ArrayList<>();
-    for (String name : classes.keySet()) {
-      names.add(name.replace('/', '.'));
-    }
-    return names;
+    return classes.keySet().stream().map(name -> name.replace('/', '.')).toList();
   }
 
   public @Nullable ClassModel findClass(String name) {
@@ -109,12 +107,21 @@ public final class JarClasses {
   private void addSupertypes(String name, Set<String> supertypes) {
     ClassModel model = classes.get(name);
     if (supertypes.add(name) && model != null) {
-      if (model.superclass().isPresent()) {
-        addSupertypes(model.superclass().get().asInternalName(), supertypes);
-      }
-      for (ClassEntry entry : model.interfaces()) {
-        addSupertypes(entry.asInternalName(), supertypes);
-      }
+      model.superclass().ifPresent(entry -> addSupertypes(entry.asInternalName(), supertypes));
+      model.interfaces().forEach(entry -> addSupertypes(entry.asInternalName(), supertypes));
     }
+  }
+
+  /** Returns the methods that {@code element} calls, or passes to a bootstrap method as handles. */
+  static List<MemberRefEntry> listCallees(CodeElement element) {
+    return switch (element) {
+      case InvokeInstruction call -> List.of(call.method());
+      case InvokeDynamicInstruction call ->
+          call.invokedynamic().bootstrap().arguments().stream()
+              .filter(MethodHandleEntry.class::isInstance)
+              .map(handle -> ((MethodHandleEntry) handle).reference())
+              .toList();
+      default -> List.of();
+    };
   }
 }

@@ -5,11 +5,7 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
-import java.lang.classfile.constantpool.LoadableConstantEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
-import java.lang.classfile.constantpool.MethodHandleEntry;
-import java.lang.classfile.instruction.InvokeDynamicInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LocalVariableType;
 import java.lang.reflect.AccessFlag;
 import java.util.HashSet;
@@ -80,20 +76,10 @@ public final class JobWarnings {
         .filter(Matcher::find)
         .ifPresent(key -> checkKeyType(key.group(1), new HashSet<>()));
     for (CodeElement element : JarClasses.getInstructions(method.model())) {
-      switch (element) {
-        case InvokeInstruction call -> checkCall(location, call.method());
-        case InvokeDynamicInstruction call -> {
-          for (LoadableConstantEntry argument : call.invokedynamic().bootstrap().arguments()) {
-            if (argument instanceof MethodHandleEntry handle) {
-              checkCall(location, handle.reference());
-            }
-          }
-        }
-        case LocalVariableType variable ->
-            checkTableType(
-                "variable " + variable.name() + " in " + location,
-                variable.signature().stringValue());
-        default -> {}
+      JarClasses.listCallees(element).forEach(callee -> checkCall(location, callee));
+      if (element instanceof LocalVariableType variable) {
+        checkTableType(
+            "variable " + variable.name() + " in " + location, variable.signature().stringValue());
       }
     }
   }

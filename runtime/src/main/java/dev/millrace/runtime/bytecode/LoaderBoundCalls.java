@@ -46,12 +46,8 @@ public final class LoaderBoundCalls {
   private static void rewriteInstruction(CodeBuilder code, CodeElement element) {
     switch (element) {
       case InvokeInstruction call when loadsNativeLibrary(call.method()) -> {
-        code.loadConstant(call.name().stringValue())
-            .invokestatic(CD_MethodHandles, "lookup", MethodTypeDesc.of(CD_MethodHandles_Lookup))
-            .invokestatic(
-                SERVICES,
-                "loadNativeLibrary",
-                MethodTypeDesc.of(CD_void, CD_String, CD_String, CD_MethodHandles_Lookup));
+        code.loadConstant(call.name().stringValue());
+        callService(code, "loadNativeLibrary", CD_void, CD_String, CD_String);
         if (call.opcode() == Opcode.INVOKEVIRTUAL) {
           code.pop(); // The Runtime instance.
         }
@@ -60,14 +56,7 @@ public final class LoaderBoundCalls {
           code.invokestatic(SERVICES, "loadJdbcDrivers", MethodTypeDesc.of(CD_void)).with(call);
       case InvokeInstruction call when looksUpNativeLibrary(call.method()) -> {
         ClassDesc libraryType = call.typeSymbol().parameterType(0); // An Arena follows it.
-        code.swap()
-            .invokestatic(CD_MethodHandles, "lookup", MethodTypeDesc.of(CD_MethodHandles_Lookup))
-            .invokestatic(
-                SERVICES,
-                "resolveLibrary",
-                MethodTypeDesc.of(libraryType, libraryType, CD_MethodHandles_Lookup))
-            .swap()
-            .with(call);
+        callService(code.swap(), "resolveLibrary", libraryType, libraryType).swap().with(call);
       }
       case InvokeInstruction call when registersDriver(call.method()) -> {
         if (call.typeSymbol().parameterCount() == 1) {
@@ -75,12 +64,7 @@ public final class LoaderBoundCalls {
         } else {
           code.dup2().pop(); // A DriverAction follows the driver.
         }
-        code.invokestatic(CD_MethodHandles, "lookup", MethodTypeDesc.of(CD_MethodHandles_Lookup))
-            .invokestatic(
-                SERVICES,
-                "recordDriver",
-                MethodTypeDesc.of(CD_void, CD_Object, CD_MethodHandles_Lookup))
-            .with(call);
+        callService(code, "recordDriver", CD_void, CD_Object).with(call);
       }
       default -> code.with(element);
     }
@@ -104,5 +88,14 @@ public final class LoaderBoundCalls {
   private static boolean looksUpDriver(MemberRefEntry member) {
     return member.owner().name().equalsString("java/sql/DriverManager")
         && DRIVER_LOOKUPS.contains(member.name().stringValue());
+  }
+
+  /** Calls a service that takes the operands on the stack, and then the caller's lookup. */
+  private static CodeBuilder callService(
+      CodeBuilder code, String name, ClassDesc result, ClassDesc... operands) {
+    MethodTypeDesc type = MethodTypeDesc.of(result, operands);
+    return code.invokestatic(CD_MethodHandles, "lookup", MethodTypeDesc.of(CD_MethodHandles_Lookup))
+        .invokestatic(
+            SERVICES, name, type.insertParameterTypes(operands.length, CD_MethodHandles_Lookup));
   }
 }

@@ -3,12 +3,8 @@ package dev.millrace.runtime.bytecode;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.MethodModel;
-import java.lang.classfile.constantpool.LoadableConstantEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
-import java.lang.classfile.constantpool.MethodHandleEntry;
 import java.lang.classfile.instruction.FieldInstruction;
-import java.lang.classfile.instruction.InvokeDynamicInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
@@ -55,18 +51,12 @@ final class ReachableCode {
     for (CodeElement element : JarClasses.getInstructions(method.model())) {
       if (element instanceof FieldInstruction access) {
         addMethods(access.owner().asInternalName(), _ -> false);
-      } else if (element instanceof InvokeInstruction call) {
-        addCallTargets(call.method());
+
       } else if (element instanceof NewObjectInstruction allocation) {
         // The JDK may call any of the object's methods, as it calls a comparator's.
         addInstanceMethods(allocation.className().asInternalName());
-      } else if (element instanceof InvokeDynamicInstruction call) {
-        for (LoadableConstantEntry argument : call.invokedynamic().bootstrap().arguments()) {
-          if (argument instanceof MethodHandleEntry handle) {
-            addCallTargets(handle.reference());
-          }
-        }
       }
+      JarClasses.listCallees(element).forEach(this::addCallTargets);
     }
   }
 

@@ -5,13 +5,8 @@ import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_char;
 import static java.lang.constant.ConstantDescs.CD_long;
 
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassHierarchyResolver;
-import java.lang.classfile.ClassModel;
-import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.CodeModel;
 import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
@@ -34,36 +29,18 @@ import org.jspecify.annotations.Nullable;
  * to a local variable that the method reads only for its length or at constant indexes. Each
  * pattern consists of adjacent code elements, so no jump can enter it.
  */
-public final class SplitRewriter {
+public final class SplitRewriter extends PatternRewriter {
   private static final String REGEX_METACHARACTERS = ".$|()[]{}^?*+\\";
 
   private record Call(char delimiter, boolean hasNegativeLimit, long mask) {}
 
-  private SplitRewriter() {}
-
-  public static boolean hasRewritableCall(ClassModel model) {
-    return model.methods().stream()
-        .flatMap(method -> method.code().stream())
-        .anyMatch(code -> !findCalls(code.elementList()).isEmpty());
+  @Override
+  boolean hasPattern(List<CodeElement> elements) {
+    return !findCalls(elements).isEmpty();
   }
 
-  /** Returns the rewritten class file. {@code hierarchy} must know every class that it mentions. */
-  public static byte[] rewriteClass(ClassModel model, ClassHierarchyResolver hierarchy) {
-    return ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy))
-        .transformClass(
-            model,
-            ClassTransform.transformingMethods(
-                (method, element) -> {
-                  if (element instanceof CodeModel code
-                      && !findCalls(code.elementList()).isEmpty()) {
-                    method.withCode(builder -> rewriteCode(code.elementList(), builder));
-                  } else {
-                    method.with(element);
-                  }
-                }));
-  }
-
-  private static void rewriteCode(List<CodeElement> elements, CodeBuilder builder) {
+  @Override
+  void rewriteCode(List<CodeElement> elements, CodeBuilder builder) {
     Map<Integer, Call> calls = findCalls(elements);
     for (int index = 0; index < elements.size(); index++) {
       Call call = calls.get(index);

@@ -3,7 +3,6 @@ package dev.millrace.runtime.bytecode;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.constantpool.MemberRefEntry;
-import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.reflect.AccessFlag;
 import java.util.Set;
 
@@ -110,16 +109,15 @@ public final class StateAnalysis {
    * other, and run all of their code on their own threads.
    */
   public boolean canShareJvm() {
-    for (ClassModel model : classes.getClasses()) {
-      for (PoolEntry entry : model.constantPool()) {
-        if (entry instanceof MemberRefEntry member
-            && (member.name().stringValue().startsWith("parallel")
-                || member.owner().name().equalsString("java/util/stream/StreamSupport"))) {
-          return false;
-        }
-      }
-    }
-    return isFreeOfStaticState();
+    return classes.getClasses().stream()
+            .noneMatch(
+                model -> InstructionRewriter.refersTo(model, StateAnalysis::usesOtherThreads))
+        && isFreeOfStaticState();
+  }
+
+  private static boolean usesOtherThreads(MemberRefEntry member) {
+    return member.name().stringValue().startsWith("parallel")
+        || member.owner().name().equalsString("java/util/stream/StreamSupport");
   }
 
   private boolean hasFieldForViews(ClassModel model) {
@@ -145,17 +143,9 @@ public final class StateAnalysis {
   }
 
   private boolean usesOnlyConfinedClasses(ClassModel model) {
-    for (String supertype : classes.findSupertypes(model.thisClass().asInternalName())) {
-      if (!isConfinedClass(supertype)) {
-        return false;
-      }
-    }
-    for (PoolEntry entry : model.constantPool()) {
-      if (entry instanceof MemberRefEntry member && !isConfinedMember(member)) {
-        return false;
-      }
-    }
-    return true;
+    return classes.findSupertypes(model.thisClass().asInternalName()).stream()
+            .allMatch(this::isConfinedClass)
+        && !InstructionRewriter.refersTo(model, member -> !isConfinedMember(member));
   }
 
   boolean isConfinedMember(MemberRefEntry member) {

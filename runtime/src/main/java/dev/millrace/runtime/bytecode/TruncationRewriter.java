@@ -2,13 +2,8 @@ package dev.millrace.runtime.bytecode;
 
 import static java.lang.constant.ConstantDescs.CD_long;
 
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassHierarchyResolver;
-import java.lang.classfile.ClassModel;
-import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.CodeModel;
 import java.lang.classfile.Label;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -25,40 +20,19 @@ import java.util.stream.IntStream;
  * method divides by variables, and takes a sixth of an hourly rollup's map task ({@code
  * journal/decisions/parquet-reader.md}). The pattern has no label, so no jump can enter it.
  */
-public final class TruncationRewriter {
+public final class TruncationRewriter extends PatternRewriter {
   private static final ClassDesc INSTANT = ClassDesc.of(Instant.class.getName());
   private static final Map<String, Long> SECONDS_BY_UNIT =
       Map.of("MINUTES", 60L, "HOURS", 3_600L, "HALF_DAYS", 43_200L, "DAYS", 86_400L);
 
-  private TruncationRewriter() {}
-
-  public static boolean hasRewritableCall(ClassModel model) {
-    return model.methods().stream()
-        .flatMap(method -> method.code().stream())
-        .anyMatch(code -> hasRewritableCall(code.elementList()));
-  }
-
-  /** Returns the rewritten class file. {@code hierarchy} must know every class that it mentions. */
-  public static byte[] rewriteClass(byte[] classFile, ClassHierarchyResolver hierarchy) {
-    return ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy))
-        .transformClass(
-            ClassFile.of().parse(classFile),
-            ClassTransform.transformingMethods(
-                (method, element) -> {
-                  if (element instanceof CodeModel code && hasRewritableCall(code.elementList())) {
-                    method.withCode(builder -> rewriteCode(code.elementList(), builder));
-                  } else {
-                    method.with(element);
-                  }
-                }));
-  }
-
-  private static boolean hasRewritableCall(List<CodeElement> elements) {
+  @Override
+  boolean hasPattern(List<CodeElement> elements) {
     return IntStream.range(0, elements.size())
         .anyMatch(index -> findUnitSeconds(elements, index) > 0);
   }
 
-  private static void rewriteCode(List<CodeElement> elements, CodeBuilder builder) {
+  @Override
+  void rewriteCode(List<CodeElement> elements, CodeBuilder builder) {
     for (int index = 0; index < elements.size(); index++) {
       long unitSeconds = findUnitSeconds(elements, index);
       if (unitSeconds == 0) {

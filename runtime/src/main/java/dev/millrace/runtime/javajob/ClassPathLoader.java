@@ -15,7 +15,7 @@ final class ClassPathLoader extends JobClassLoader {
     registerAsParallelCapable();
   }
 
-  final JobClassPath classPath;
+  private final JobClassPath classPath;
   final StaticState staticState;
 
   /** Whether a class that this loader has defined uses a socket class of the JDK. */
@@ -76,5 +76,10 @@ final class ClassPathLoader extends JobClassLoader {
   public void close() {
     JdkRegistries.releaseLoader(this);
     LoaderBoundServices.deregisterDrivers(this);
+  }
+
+  @Override
+  boolean isLibraryClass(String name) {
+    return !classPath.ownClasses.contains(name);
   }
 }

@@ -1,7 +1,6 @@
 package dev.millrace.runtime.javajob;
 
 import dev.millrace.format.record.JobSettings;
-import dev.millrace.format.record.TaskFailure;
 import dev.millrace.runtime.bytecode.JarClasses;
 import dev.millrace.runtime.bytecode.RecordEqualsRewriter;
 import dev.millrace.runtime.bytecode.SplitRewriter;
@@ -11,7 +10,6 @@ import dev.millrace.runtime.bytecode.TruncationRewriter;
 import dev.millrace.runtime.collection.OrderRewriter;
 import dev.millrace.runtime.program.JobParameters;
 import dev.millrace.runtime.program.JobProgram;
-import dev.millrace.storage.IoErrors;
 import java.io.IOException;
 import java.lang.classfile.ClassModel;
 import java.nio.ByteBuffer;
@@ -22,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
-import java.util.zip.ZipException;
 
 /**
  * Loads Java jobs from their jars. The classes of a jar that provably keeps no static state are
@@ -33,10 +30,6 @@ public final class JavaProgramLoader {
   private static final int MAX_ANALYZED_JAR_BYTES = 256 << 10;
 
   private static final int MAX_CACHED_JOB_COUNT = 64;
-
-  interface LoadStep<T> {
-    T load() throws IOException, ClassNotFoundException;
-  }
 
   /** Keyed by the job's class name and the jar's content; the most recently used entry is last. */
   private final SequencedMap<Map.Entry<String, ByteBuffer>, JobCode> cachedCode =
@@ -60,7 +53,7 @@ public final class JavaProgramLoader {
       List<String> libraryNames,
       Map<String, String> parameters,
       Path artifactDirectory) {
-    return translateFailures(
+    return JobLoading.translateFailures(
         className, () -> loadJar(className, libraryNames, parameters, artifactDirectory));
   }
 
@@ -113,34 +106,6 @@ public final class JavaProgramLoader {
         new SideFiles(artifactDirectory));
   }
 
-  /** Runs {@code step}, and throws its failure as a {@link TaskFailure}. */
-  static <T> T translateFailures(String className, LoadStep<T> step) {
-    try {
-      return step.load();
-    } catch (ZipException | IllegalArgumentException exception) {
-      throw new TaskFailure(
-          exception instanceof ZipException
-              ? TaskFailure.Kind.RESOURCE_ERROR
-              : TaskFailure.Kind.INVALID_JOB,
-          className + " is not a valid job: " + exception.getMessage(),
-          exception);
-    } catch (ClassNotFoundException
-        | TypeNotPresentException
-        | SecurityException
-        | LinkageError thrown) {
-      // A class loader reports an I/O error as a missing class, and workers' JDKs can differ.
-      throw new TaskFailure(
-          TaskFailure.Kind.RESOURCE_ERROR,
-          UserErrors.createFailure("Cannot load " + className, thrown).getMessage(),
-          thrown);
-    } catch (IOException exception) {
-      throw new TaskFailure(
-          TaskFailure.Kind.WORKER_FAULT,
-          "Cannot read the job's jar: " + IoErrors.describeFailure(exception),
-          exception);
-    }
-  }
-
   private JobProgram loadJar(
       String className,
       List<String> libraryNames,
@@ -175,7 +140,7 @@ public final class JavaProgramLoader {
               : new JobClassLoader(List.of(jar));
       // The jar is deleted with its job, so the cached loader must never need it again.
       try (loader) {
-        code = loadCode(loader, className, mayRetainViews);
+        code = JobLoading.loadCode(loader, className, mayRetainViews);
         for (String name : classes.getBinaryNames()) {
           loader.loadClass(name);
         }
@@ -193,21 +158,7 @@ public final class JavaProgramLoader {
         || RecordEqualsRewriter.needsRewriting(model)
         || TextCheckRewriter.needsRewriting(model)
         || (optimizesCalls
-            && (SplitRewriter.hasRewritableCall(model)
-                || TruncationRewriter.hasRewritableCall(model)));
-  }
-
-  /** Loads a job's class without initializing it. */
-  static JobCode loadCode(JobClassLoader loader, String className, boolean mayRetainViews)
-      throws ClassNotFoundException {
-    RegionalDefaults.FOR_JOBS.applyToJvm(); // Binding an input record initializes its enums.
-    Thread thread = Thread.currentThread();
-    ClassLoader engineLoader = thread.getContextClassLoader();
-    thread.setContextClassLoader(loader);
-    try {
-      return new JobCode(JobClass.inspect(Class.forName(className, false, loader)), mayRetainViews);
-    } finally {
-      thread.setContextClassLoader(engineLoader);
-    }
+            && (new SplitRewriter().hasRewritableCall(model)
+                || new TruncationRewriter().hasRewritableCall(model)));
   }
 }

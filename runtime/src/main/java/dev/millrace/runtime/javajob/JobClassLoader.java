@@ -15,8 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** Gives a job its jars, the API and the JDK, but neither the engine nor the engine's libraries. */
-public sealed class JobClassLoader extends URLClassLoader
-    permits RewritingClassLoader, ClassPathLoader {
+public class JobClassLoader extends URLClassLoader {
   /** Identifies the job's frames in a stack trace. */
   static final String NAME = "job";
 
@@ -73,5 +72,10 @@ public sealed class JobClassLoader extends URLClassLoader
 
   Class<?> findJobClass(String name) throws ClassNotFoundException {
     return super.findClass(name);
+  }
+
+  /** Returns whether {@code name} is known to be a class of a library of the job. */
+  boolean isLibraryClass(String name) {
+    return false;
   }
 }

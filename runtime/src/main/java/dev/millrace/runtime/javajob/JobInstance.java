@@ -95,7 +95,7 @@ final class JobInstance implements JobContext {
 
   /** Returns the columns that reduce writes after the key, if the job's jar shows them. */
   Optional<List<EncodedColumn>> findWrittenColumns() {
-    return JavaProgramLoader.translateFailures(
+    return JobLoading.translateFailures(
         code.jobClass.getJavaClass().getName(),
         () -> JobRows.analyzeJar(code.jobClass, sideFiles.getJobJar()).findWrittenColumns());
   }
@@ -201,7 +201,8 @@ final class JobInstance implements JobContext {
   public <K, V> Lookup<K, V> loadLookup(String stageName, Class<K> keyType, Class<V> resultType) {
     try {
       guard.suspendInterrupt();
-      var lookup = new StageLookup<>(this, sideFiles, stageName, keyType, resultType);
+      var lookup =
+          new StageLookup<>(guard, code.stageCode, sideFiles, stageName, keyType, resultType);
       guard.resumeInterrupt();
       return lookup;
     } catch (TaskFailure failure) {

@@ -2,6 +2,7 @@ package dev.millrace.runtime.javajob;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.millrace.runtime.bytecode.ClassCache;
 import dev.millrace.runtime.collection.JdkFields;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -37,12 +38,7 @@ final class ObjectSnapshot {
 
   /** The instance fields that hold a class's state, or nothing if some are inaccessible. */
   private static final ClassValue<Optional<List<Field>>> STATE_FIELDS =
-      new ClassValue<>() {
-        @Override
-        protected Optional<List<Field>> computeValue(Class<?> type) {
-          return findStateFields(type);
-        }
-      };
+      new ClassCache<>(ObjectSnapshot::findStateFields);
 
   private final long hash;
   private boolean isComplete = true;

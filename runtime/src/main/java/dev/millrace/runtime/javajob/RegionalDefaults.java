@@ -10,7 +10,7 @@ import java.util.TimeZone;
 public record RegionalDefaults(
     Locale locale, Locale formatLocale, Locale displayLocale, TimeZone timeZone) {
   /** What each job instance starts with, whatever an earlier one has set. */
-  static final RegionalDefaults FOR_JOBS =
+  public static final RegionalDefaults FOR_JOBS =
       new RegionalDefaults(
           Locale.ROOT, Locale.ROOT, Locale.ROOT, TimeZone.getTimeZone(ZoneOffset.UTC));
 

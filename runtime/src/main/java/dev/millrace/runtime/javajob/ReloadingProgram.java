@@ -188,7 +188,7 @@ final class ReloadingProgram implements JobProgram {
 
   private JavaProgram getProgram() {
     if (loadedProgram == null) {
-      loadedProgram = JavaProgramLoader.translateFailures(className, this::loadProgram);
+      loadedProgram = JobLoading.translateFailures(className, this::loadProgram);
     }
     return loadedProgram;
   }
@@ -197,7 +197,7 @@ final class ReloadingProgram implements JobProgram {
     Properties engineProperties = System.getProperties();
     System.setProperties(jobProperties); // Loading runs initializers.
     try {
-      JobCode code = JavaProgramLoader.loadCode(loader, className, mayRetainViews);
+      JobCode code = JobLoading.loadCode(loader, className, mayRetainViews);
       return new JavaProgram(code, parameters, sideFiles);
     } finally {
       System.setProperties(engineProperties);

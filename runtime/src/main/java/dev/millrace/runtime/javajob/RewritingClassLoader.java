@@ -44,8 +44,10 @@ final class RewritingClassLoader extends JobClassLoader {
       byte[] classFile =
           OrderRewriter.rewriteClass(
               optimizesCalls
-                  ? TruncationRewriter.rewriteClass(
-                      SplitRewriter.rewriteClass(model, hierarchy), hierarchy)
+                  ? new TruncationRewriter()
+                      .rewriteClass(
+                          ClassFile.of().parse(new SplitRewriter().rewriteClass(model, hierarchy)),
+                          hierarchy)
                   : ClassFile.of().transformClass(model, ClassTransform.ACCEPT_ALL));
       classFile = RecordEqualsRewriter.rewriteClass(classFile);
       classFile = TextCheckRewriter.rewriteClass(classFile);

@@ -1,6 +1,7 @@
 package dev.millrace.runtime.javajob;
 
 import dev.millrace.api.Text;
+import dev.millrace.runtime.bytecode.ClassCache;
 import dev.millrace.runtime.bytecode.ImmutableTypes;
 import java.lang.annotation.Annotation;
 import java.lang.invoke.VarHandle;
@@ -58,15 +59,12 @@ final class ShareableClasses {
           "org.slf4j.Logger");
 
   private static final ClassValue<Boolean> HAS_NO_TASK_STATE =
-      new ClassValue<>() {
-        @Override
-        protected Boolean computeValue(Class<?> type) {
-          return type == Text.class
-              || (type.getModule().isNamed()
-                  ? isShareableJdkClass(type)
-                  : isShareableLibraryClass(type));
-        }
-      };
+      new ClassCache<>(
+          type ->
+              type == Text.class
+                  || (type.getModule().isNamed()
+                      ? isShareableJdkClass(type)
+                      : isShareableLibraryClass(type)));
 
   private ShareableClasses() {}
 
@@ -91,8 +89,8 @@ final class ShareableClasses {
 
   private static boolean isShareableLibraryClass(@Nullable Class<?> type) {
     return type != null
-        && type.getClassLoader() instanceof ClassPathLoader loader
-        && !loader.classPath.ownClasses.contains(type.getName())
+        && type.getClassLoader() instanceof JobClassLoader loader
+        && loader.isLibraryClass(type.getName())
         && (SHAREABLE_LIBRARY_TYPES.contains(type.getName())
             || isShareableLibraryClass(type.getSuperclass())
             || Arrays.stream(type.getInterfaces())

@@ -31,18 +31,19 @@ final class StageLookup<K, V> implements Lookup<K, V> {
   private final Decoder decoder = new Decoder();
 
   StageLookup(
-      JobInstance instance,
+      TaskGuard guard,
+      StageCode code,
       SideFiles cache,
       String stageName,
       Class<K> keyClass,
       Class<V> valueClass) {
     DataType keyType = TypeResolver.resolveClass(keyClass, "key");
     DataType valueType = TypeResolver.resolveClass(valueClass, "value");
-    checkTypes(instance.context, stageName, PipelineBuilder.describeKeyValue(keyType, valueType));
-    this.guard = instance.guard;
+    checkTypes(guard.context, stageName, PipelineBuilder.describeKeyValue(keyType, valueType));
+    this.guard = guard;
     this.valueClass = valueClass;
-    keyCodec = instance.code.stageCode.getCodec(keyType, Encoding.KEY);
-    valueCodec = instance.code.stageCode.getCodec(valueType, Encoding.VALUE);
+    keyCodec = code.getCodec(keyType, Encoding.KEY);
+    valueCodec = code.getCodec(valueType, Encoding.VALUE);
     KeyMethods methods =
         KeyMethods.hasOwnMethod(keyType, RecordEqualsRewriter::hasOwnEquals)
             ? new KeyMethods(guard, keyType, keyCodec, false)
@@ -51,7 +52,7 @@ final class StageLookup<K, V> implements Lookup<K, V> {
         cache.loadStageResult(
             stageName,
             () -> {
-              ResultTable entries = readEntries(instance.context, stageName, keyType);
+              ResultTable entries = readEntries(guard.context, stageName, keyType);
               if (methods != null) {
                 LookupKeyCheck.checkTable(guard, methods, entries);
               }

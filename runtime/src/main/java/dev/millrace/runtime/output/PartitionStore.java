@@ -3,6 +3,9 @@ package dev.millrace.runtime.output;
 import dev.millrace.format.encoding.Decoder;
 import dev.millrace.format.encoding.EncodedColumn;
 import dev.millrace.format.encoding.EncodedRow;
+import dev.millrace.format.encoding.RowWriter;
+import dev.millrace.format.encoding.TableSchema;
+import dev.millrace.format.record.TaskContext;
 import dev.millrace.format.record.TaskFailure;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -95,13 +98,28 @@ final class PartitionStore implements AutoCloseable {
     spillIfFull();
   }
 
-  /** Passes a partition's rows to {@code writer} and forgets them. No row may be added later. */
+  /** Moves a partition's rows to {@code writer}, and finishes it. No row may be added later. */
   void drainPartition(
-      Partition partition, List<EncodedColumn> columns, Consumer<EncodedRow> writer) {
-    drainBlocks(partition, block -> replayRows(block, columns, writer));
+      Partition partition, TableSchema schema, RowWriter writer, TaskContext context) {
+    var row = new EncodedRow();
+    drainBlocks(
+        partition,
+        bytes -> {
+          for (ByteBuffer rows = ByteBuffer.wrap(bytes); rows.hasRemaining(); row.clear()) {
+            for (EncodedColumn column : schema.columns()) {
+              int length = rows.getInt();
+              row.addColumn(column, bytes, rows.position(), rows.position() + length);
+              rows.position(rows.position() + length);
+            }
+            context.checkCancelled();
+            context.reportProgress();
+            writer.writeRow(row);
+          }
+        });
+    writer.finish();
   }
 
-  /** Like {@link #drainPartition}, in blocks of whole rows. */
+  /** Moves a partition's rows to {@code writer}, in blocks of whole rows. */
   void drainBlocks(Partition partition, Consumer<byte[]> writer) {
     for (Extent extent : partition.extents) {
       writer.accept(readExtent(extent));
@@ -185,19 +203,6 @@ final class PartitionStore implements AutoCloseable {
     partition.rows.get(0, rows);
     partition.rows = ByteBuffer.allocate(0);
     return rows;
-  }
-
-  private static void replayRows(
-      byte[] bytes, List<EncodedColumn> columns, Consumer<EncodedRow> writer) {
-    var row = new EncodedRow();
-    for (ByteBuffer rows = ByteBuffer.wrap(bytes); rows.hasRemaining(); row.clear()) {
-      for (EncodedColumn column : columns) {
-        int length = rows.getInt();
-        row.addColumn(column, bytes, rows.position(), rows.position() + length);
-        rows.position(rows.position() + length);
-      }
-      writer.accept(row);
-    }
   }
 
   private static int computeChecksum(byte[] bytes) {

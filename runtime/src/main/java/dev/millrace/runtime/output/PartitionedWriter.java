@@ -115,16 +115,8 @@ final class PartitionedWriter implements RowWriter {
 
   private void writeFile(String directory, Partition partition) {
     try {
-      RowWriter file = opener.openFile(directory, storedSchema);
       store.drainPartition(
-          partition,
-          storedSchema.columns(),
-          row -> {
-            context.checkCancelled();
-            context.reportProgress();
-            file.writeRow(row);
-          });
-      file.finish();
+          partition, storedSchema, opener.openFile(directory, storedSchema), context);
     } catch (IllegalArgumentException e) {
       throw new TaskFailure(
           TaskFailure.Kind.USER_CODE,

@@ -125,16 +125,7 @@ final class TableRowWriter implements RowWriter {
       directory.append('/');
     }
     try {
-      RowWriter file = opener.apply(directory.toString());
-      store.drainPartition(
-          partition,
-          schema.columns(),
-          row -> {
-            context.checkCancelled();
-            context.reportProgress();
-            file.writeRow(row);
-          });
-      file.finish();
+      store.drainPartition(partition, schema, opener.apply(directory.toString()), context);
     } catch (IllegalArgumentException e) {
       throw new TaskFailure(
           TaskFailure.Kind.USER_CODE, "Cannot write the table's rows: " + e.getMessage(), e);

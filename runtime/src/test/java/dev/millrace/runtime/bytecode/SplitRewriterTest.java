@@ -121,8 +121,9 @@ class SplitRewriterTest {
 
   private static byte[] rewriteSamples() throws IOException {
     try (InputStream input = Samples.class.getResourceAsStream("SplitRewriterTest$Samples.class")) {
-      return SplitRewriter.rewriteClass(
-          ClassFile.of().parse(input.readAllBytes()), ClassHierarchyResolver.defaultResolver());
+      return new SplitRewriter()
+          .rewriteClass(
+              ClassFile.of().parse(input.readAllBytes()), ClassHierarchyResolver.defaultResolver());
     }
   }
 

@@ -52,9 +52,10 @@ class TruncationRewriterTest {
         Sample.class.getResourceAsStream("TruncationRewriterTest$Sample.class")) {
       original = input.readAllBytes();
     }
-    assertThat(TruncationRewriter.hasRewritableCall(ClassFile.of().parse(original))).isTrue();
+    assertThat(new TruncationRewriter().hasRewritableCall(ClassFile.of().parse(original))).isTrue();
     byte[] classFile =
-        TruncationRewriter.rewriteClass(original, ClassHierarchyResolver.defaultResolver());
+        new TruncationRewriter()
+            .rewriteClass(ClassFile.of().parse(original), ClassHierarchyResolver.defaultResolver());
     assertThat(new String(classFile, UTF_8)).contains("floorDiv");
     var rewritten =
         (Function<Instant, List<Object>>)

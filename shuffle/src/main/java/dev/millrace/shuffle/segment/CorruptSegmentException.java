@@ -4,7 +4,6 @@ import java.io.IOException;
 
 /** A segment, or the index that locates it, is not what its writer stored. */
 public final class CorruptSegmentException extends IOException {
-  private static final long serialVersionUID = 1;
 
   public CorruptSegmentException(String message) {
     super(message);

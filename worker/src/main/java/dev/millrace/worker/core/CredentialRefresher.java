@@ -9,21 +9,9 @@ import java.util.concurrent.TimeUnit;
  * Obtains the storage tokens of jobs that have attempts here, if users are isolated. It asks again
  * while they run, which makes the coordinator renew the tokens.
  */
-final class CredentialRefresher {
+record CredentialRefresher(
+    LeaderLink link, AttemptQueue attempts, EventTime time, boolean isolatesUsers) {
   private static final long RETRY_MILLIS = 500;
-
-  private final LeaderLink link;
-  private final AttemptQueue attempts;
-  private final EventTime time;
-  private final boolean isolatesUsers;
-
-  CredentialRefresher(
-      LeaderLink link, AttemptQueue attempts, EventTime time, boolean isolatesUsers) {
-    this.time = time;
-    this.link = link;
-    this.attempts = attempts;
-    this.isolatesUsers = isolatesUsers;
-  }
 
   void requestIfDue(LocalJob job) {
     if (isolatesUsers && time.getNanos() - job.nextCredentialRequestNanos >= 0) {

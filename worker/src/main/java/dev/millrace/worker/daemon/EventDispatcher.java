@@ -10,12 +10,7 @@ import java.util.function.Supplier;
  *
  * <p>A virtual thread must not call it: a stalled disk can block the thread's carrier.
  */
-final class EventDispatcher {
-  private final EventTime time;
-
-  EventDispatcher(EventTime time) {
-    this.time = time;
-  }
+record EventDispatcher(EventTime time) {
 
   synchronized void runEvent(Runnable event) {
     time.setNanos(System.nanoTime());

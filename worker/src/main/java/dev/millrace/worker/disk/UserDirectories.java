@@ -21,13 +21,7 @@ import java.util.List;
  * <p>A job's directory belongs to root, and only its submitter can enter it. That user can change
  * the entries of its task directory alone, in which the worker never opens a file.
  */
-public final class UserDirectories {
-
-  private final int minUserId;
-
-  private UserDirectories(int minUserId) {
-    this.minUserId = minUserId;
-  }
+public record UserDirectories(int minUserId) {
 
   /**
    * Checks that tasks can reach {@code roots} and the programs, and that only root can change them.

@@ -12,17 +12,9 @@ import java.util.Arrays;
 import java.util.Optional;
 
 /** Checks the memory and disk space that neither the JVM's heap limit nor the engine can see. */
-final class ResourceLimits {
+record ResourceLimits(ExecutorSettings settings, ChildProcesses children) {
   /** For the JVM's code, class metadata, thread stacks and native buffers. */
   private static final long NON_HEAP_ALLOWANCE_BYTES = 768L << 20;
-
-  private final ExecutorSettings settings;
-  private final ChildProcesses children;
-
-  ResourceLimits(ExecutorSettings settings, ChildProcesses children) {
-    this.settings = settings;
-    this.children = children;
-  }
 
   Optional<AttemptFailure> findBreach(Path scratchDirectory) {
     long memoryLimitBytes = settings.getTaskMemoryBytes();

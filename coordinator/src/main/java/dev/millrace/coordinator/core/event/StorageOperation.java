@@ -30,11 +30,7 @@ public sealed interface StorageOperation {
    *
    * @param isRerun whether the job is to be compared with its output, which may therefore exist
    */
-  record PlanJob(JobKey job, JobRequest request, boolean isRerun) implements StorageOperation {
-    public PlanJob(JobKey job, JobRequest request) {
-      this(job, request, false);
-    }
-  }
+  record PlanJob(JobKey job, JobRequest request, boolean isRerun) implements StorageOperation {}
 
   /**
    * Plans an active job from its start, with the staging paths of {@code newKey}. Writes nothing,

@@ -21,18 +21,10 @@ import java.util.regex.Pattern;
  * finished without winning. If a lost worker returns with such a result, the assembly finds its
  * file missing, and the task runs again.
  */
-final class AttemptFileSweeper {
+record AttemptFileSweeper(StorageSequence storage, Job job) {
   /** Group 1 is the attempt's name. Files of skipped records do not match. */
   private static final Pattern OUTPUT_FILE_NAME =
       Pattern.compile("((?:map|reduce)-\\d+-e\\d+-a\\d+)(?!.*\\.bad$)([-.].*)?");
-
-  private final StorageSequence storage;
-  private final Job job;
-
-  AttemptFileSweeper(StorageSequence storage, Job job) {
-    this.storage = storage;
-    this.job = job;
-  }
 
   /** Tells {@code callback} whether a file was deleted. */
   void sweepFiles(Consumer<Boolean> callback) {

@@ -43,6 +43,10 @@ final class InputListings {
   /** A job that moves directories at {@code output} between its commit decision and its end. */
   private record Swap(String jobId, String output) {}
 
+  interface EndWaiter {
+    void awaitEnd(String jobId, long timeoutMillis, Runnable callback);
+  }
+
   private record Listing(
       String user,
       StorageOperation operation,
@@ -53,7 +57,7 @@ final class InputListings {
   private final CoreConfig config;
   private final DurableState state;
   private final StorageDispatcher dispatcher;
-  private final JobRegistry registry;
+  private final EndWaiter endWaiter;
   private final Queue<Listing> queuedListings = new ArrayDeque<>();
 
   /** For each running listing, by its number, the swaps that have ended since it started. */
@@ -65,11 +69,11 @@ final class InputListings {
   private long startedCount;
 
   InputListings(
-      CoreConfig config, DurableState state, StorageDispatcher dispatcher, JobRegistry registry) {
+      CoreConfig config, DurableState state, StorageDispatcher dispatcher, EndWaiter endWaiter) {
     this.config = config;
     this.state = state;
     this.dispatcher = dispatcher;
-    this.registry = registry;
+    this.endWaiter = endWaiter;
   }
 
   /** Passes the result inside {@link StorageResult.Listed} to {@code callback}. */
@@ -176,7 +180,7 @@ final class InputListings {
               listing.callback(),
               listing.repeatCount() + 1,
               listing.quotaKeys());
-      registry.awaitEnd(conflict.jobId(), SWAP_TIMEOUT_MILLIS, () -> queueListing(repeated));
+      endWaiter.awaitEnd(conflict.jobId(), SWAP_TIMEOUT_MILLIS, () -> queueListing(repeated));
     }
   }
 

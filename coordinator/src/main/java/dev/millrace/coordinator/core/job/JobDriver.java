@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * CommitSequence}. A stage of a pipeline ends after the assembly instead, where the driver of the
  * next ledger takes over. A successor resumes from the ledger alone.
  */
-final class JobDriver implements JobListener, CommitSequence.Listener {
+final class JobDriver implements JobListener, RerunComparison.Rerun {
   /** Receives the outcome; {@code failure} is null for a committed job. */
   interface EndListener {
     void onJobEnded(JobDriver driver, @Nullable String failure);
@@ -42,10 +42,21 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
     void onStageFinished(JobDriver driver, JobPlan nextPlan);
 
     /** Starts to replace the driver's ledger, which is undecided, by an empty one. */
-    JobRestart startRestart(JobDriver driver, JobRestart.Cause cause);
+    void startRestart(JobDriver driver, RestartCause cause);
   }
 
-  static final String STARTED = "started";
+  /** Why a job's results are discarded. */
+  enum RestartCause {
+    UPGRADE("an upgrade"),
+    CHANGED_STAGING("a change of its staging directory");
+
+    final String description;
+
+    RestartCause(String description) {
+      this.description = description;
+    }
+  }
+
   private static final long STAGE_POLL_MILLIS = 500;
   private static final String RESTART_WARNING =
       "The job was restarted after an upgrade, so that its output comes from tasks of one release.";
@@ -72,7 +83,10 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
   /** Whether a worker has not found an input that may yet become visible to it. */
   private boolean mayInputReturn;
 
-  private @Nullable JobRestart restart;
+  private boolean isRestarting;
+
+  /** The storage error for which the restart is being repeated. */
+  @Nullable String restartOutage;
 
   /** The first failure that waits until storage has shown that the job has not committed. */
   private @Nullable String deferredFailure;
@@ -98,7 +112,7 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
     this.endListener = endListener;
     deferredFailure = ledger.getDeferredCancellation();
     commit = new CommitSequence(ledger, history, storage, outbox, clock, this);
-    rerun = new RerunComparison(this, history);
+    rerun = new RerunComparison(this, ledger, storage, history);
     verifier = new StagingVerifier(ledger, storage, clock, this::onStagingVerified);
   }
 
@@ -108,7 +122,7 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
     }
     scheduler.addJob(ledger, this, recovered);
     if (!recovered) {
-      onMilestone(STARTED);
+      onMilestone(PipelineProgress.STARTED);
     } else {
       verifyStaging();
     }
@@ -139,8 +153,9 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
     ended = true;
   }
 
-  boolean isFailing() {
-    return deferredFailure != null;
+  @Override
+  public boolean isEnding() {
+    return ended || deferredFailure != null;
   }
 
   boolean hasEnded() {
@@ -189,7 +204,7 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
 
   /** Restarts the job, at most as often as a task may be attempted. */
   private void recomputeJob(String cause) {
-    if (ended || restart != null || ledger.isCommitDecided()) {
+    if (ended || isRestarting || ledger.isCommitDecided()) {
       return;
     }
     if (verifier.mayHaveCommitted()) {
@@ -199,7 +214,8 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
       onFailure(cause);
     } else {
       outbox.logWarning("Job " + ledger.getId() + ": " + cause);
-      restart = endListener.startRestart(this, JobRestart.Cause.CHANGED_STAGING);
+      isRestarting = true;
+      endListener.startRestart(this, RestartCause.CHANGED_STAGING);
     }
   }
 
@@ -231,7 +247,8 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
   }
 
   /** Every failure before the decision passes here, and waits while the job may have committed. */
-  void failJob(String message) {
+  @Override
+  public void failJob(String message) {
     if (verifier.mayHaveCommitted()) {
       deferredFailure = requireNonNullElse(deferredFailure, message);
       verifyStaging();
@@ -336,7 +353,8 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
       endJob(
           "Cannot restart the job after an upgrade; submit it again. The ranges of its --total-order are in another release's encoding of Python keys");
     } else {
-      restart = endListener.startRestart(this, JobRestart.Cause.UPGRADE);
+      isRestarting = true;
+      endListener.startRestart(this, RestartCause.UPGRADE);
     }
   }
 
@@ -348,10 +366,7 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
 
   @Override
   public void onTasksComplete() {
-    if (deferredFailure != null
-        || isVerifyingStages
-        || restart != null
-        || ledger.isCommitDecided()) {
+    if (deferredFailure != null || isVerifyingStages || isRestarting || ledger.isCommitDecided()) {
       return;
     }
     onMilestone("tasksFinished");
@@ -394,7 +409,8 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
     return pipeline.addTotals(totals.build());
   }
 
-  List<PartitionSummary> listPartitions() {
+  @Override
+  public List<PartitionSummary> listPartitions() {
     return pipeline.addPartitions(JobReports.listPartitions(ledger));
   }
 
@@ -407,8 +423,8 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
 
   /** Returns the storage error that the job is waiting on. */
   @Nullable String getStorageOutage() {
-    if (restart != null) {
-      return restart.getOutage();
+    if (isRestarting) {
+      return restartOutage;
     }
     if (verifier.getInputOutage() != null) {
       return verifier.getInputOutage();
@@ -417,7 +433,7 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
   }
 
   private void onAssembled(StorageResult result) {
-    if (deferredFailure != null || ended) {
+    if (isEnding()) {
       return;
     }
     if (isFromOtherBuild && !(result instanceof StorageResult.Assembled)) {
@@ -451,7 +467,7 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
   }
 
   private void rerunLostTasks(List<Integer> taskIndexes, int round) {
-    if (deferredFailure == null && !ended && restart == null && round == ledger.getCommitRound()) {
+    if (!isEnding() && !isRestarting && round == ledger.getCommitRound()) {
       outbox.logWarning(
           "Job "
               + ledger.getId()

@@ -32,21 +32,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds job views. They show a submission or an outcome only once it is durable. */
-public final class JobQueries {
+public record JobQueries(
+    DurableState state, Outbox outbox, LogicalClock clock, JobRegistry registry) {
   private static final long REPORTED_LOG_STALL_MILLIS = 2_000;
   private static final long NANOS_PER_MILLI = 1_000_000;
-
-  private final DurableState state;
-  private final Outbox outbox;
-  private final LogicalClock clock;
-  private final JobRegistry registry;
-
-  public JobQueries(DurableState state, Outbox outbox, LogicalClock clock, JobRegistry registry) {
-    this.state = state;
-    this.outbox = outbox;
-    this.clock = clock;
-    this.registry = registry;
-  }
 
   /**
    * Sends a job's status. An outcome waits for the deletion of the staging directory, so that the

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +80,7 @@ public final class JobRegistry implements JobDriver.EndListener {
     history = new HistoryRetention(config, state.getHistory(), outbox);
     stages = new StageAdmission(config, state);
     staging = new StagingCleaner(state, outbox, clock, dispatcher, history::evictJobs);
-    listings = new InputListings(config, state, dispatcher, this);
+    listings = new InputListings(config, state, dispatcher, this::awaitEnd);
   }
 
   /**
@@ -281,20 +282,21 @@ public final class JobRegistry implements JobDriver.EndListener {
   }
 
   @Override
-  public JobRestart startRestart(JobDriver driver, JobRestart.Cause cause) {
-    var restart = new JobRestart(driver, this, clock, cause);
-    restart.planRestart();
-    return restart;
+  public void startRestart(JobDriver driver, JobDriver.RestartCause cause) {
+    BiConsumer<JobKey, JobPlan> onPrepared = (key, plan) -> finishRestart(driver, key, plan, cause);
+    new JobRestart(driver, cause, listings, staging, clock, this::generateKey, onPrepared)
+        .planRestart(JobRestart.MIN_RETRY_DELAY_MILLIS);
   }
 
   /** Replaces the ledger of {@code driver} by an empty one, whose staging directory exists. */
-  void finishRestart(JobDriver driver, JobKey key, JobPlan plan, JobRestart.Cause cause) {
+  private void finishRestart(
+      JobDriver driver, JobKey key, JobPlan plan, JobDriver.RestartCause cause) {
     JobLedger previous = driver.ledger;
     JobSubmitted.Builder submission =
         buildNextSubmission(previous, key, plan)
             .setBuildId(config.buildId())
             .setTaskCodeId(config.taskCodeId());
-    if (cause == JobRestart.Cause.UPGRADE) {
+    if (cause == JobDriver.RestartCause.UPGRADE) {
       submission.setIsRestarted(true);
     } else {
       submission.setRecomputationCount(submission.getRecomputationCount() + 1);

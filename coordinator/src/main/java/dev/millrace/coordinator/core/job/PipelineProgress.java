@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * each method then leaves its argument as it is.
  */
 record PipelineProgress(JobSubmitted submission) {
+  /** The first milestone of a job. */
+  static final String STARTED = "started";
+
   private static final String ROW_PREFIX = StageLayout.ROW_DIRECTORY + "/";
 
   /** Returns the name of the ledger's stage, or null if the ledger is one that commits. */
@@ -336,8 +339,8 @@ record PipelineProgress(JobSubmitted submission) {
         .getPhaseNanosMap()
         .forEach(
             (name, value) -> sum.putPhaseNanos(name, value + sum.getPhaseNanosOrDefault(name, 0)));
-    if (stage.containsMilestoneMillis(JobDriver.STARTED)) {
-      sum.putMilestoneMillis(JobDriver.STARTED, stage.getMilestoneMillisOrThrow(JobDriver.STARTED));
+    if (stage.containsMilestoneMillis(STARTED)) {
+      sum.putMilestoneMillis(STARTED, stage.getMilestoneMillisOrThrow(STARTED));
     }
   }
 

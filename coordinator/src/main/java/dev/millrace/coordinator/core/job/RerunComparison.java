@@ -2,13 +2,16 @@ package dev.millrace.coordinator.core.job;
 
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.state.JobHistory;
+import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobTotals;
+import dev.millrace.protocol.log.PartitionSummary;
 import dev.millrace.protocol.log.RerunState;
 import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.table.ContentDigest;
 import dev.millrace.table.StorageResult;
 import dev.millrace.table.StorageResult.Difference;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,20 +19,33 @@ import org.jspecify.annotations.Nullable;
  * the commit decision and never changes the output, so a successor simply repeats it.
  */
 final class RerunComparison {
-  private final JobDriver driver;
+  /** The job whose output is compared. */
+  interface Rerun extends CommitSequence.Listener {
+    List<PartitionSummary> listPartitions();
+
+    boolean isEnding();
+
+    void failJob(String message);
+  }
+
+  private final Rerun job;
+  private final JobLedger ledger;
+  private final StorageSequence storage;
   private final JobHistory history;
   private @Nullable JobEnded equalCommit;
   private @Nullable String refusal;
 
-  RerunComparison(JobDriver driver, JobHistory history) {
-    this.driver = driver;
+  RerunComparison(Rerun job, JobLedger ledger, StorageSequence storage, JobHistory history) {
+    this.job = job;
+    this.ledger = ledger;
+    this.storage = storage;
     this.history = history;
   }
 
   /** Runs {@code commit} if the job is no rerun or has to publish its output, and else ends it. */
   void compareOutputs(Runnable commit) {
-    JobEnded earlier = history.findEarlierCommit(driver.ledger.getId());
-    if (driver.ledger.getSubmission().getRerunState() == RerunState.RERUN_NONE) {
+    JobEnded earlier = history.findEarlierCommit(ledger.getId());
+    if (ledger.getSubmission().getRerunState() == RerunState.RERUN_NONE) {
       commit.run();
     } else if (earlier == null) {
       replaceOrRefuse(commit, "it has left the history, so the rerun cannot be compared with it");
@@ -38,15 +54,15 @@ final class RerunComparison {
           commit,
           "a rerun produced a different output, so a program or file on the workers has changed, or the job is nondeterministic");
     } else {
-      driver.storage.runOperation(
-          new StorageOperation.CompareOutput(driver.ledger.getKey(), earlier),
+      storage.runOperation(
+          new StorageOperation.CompareOutput(ledger.getKey(), earlier),
           result -> onOutputCompared(result, earlier, commit));
     }
   }
 
   private boolean hasContentOf(JobEnded earlier) {
-    JobTotals totals = driver.buildTotals();
-    JobEnded rerun = JobEnded.newBuilder().addAllPartitions(driver.listPartitions()).build();
+    JobTotals totals = job.buildTotals();
+    JobEnded rerun = JobEnded.newBuilder().addAllPartitions(job.listPartitions()).build();
     return totals.getOutputFileCount() == earlier.getTotals().getOutputFileCount()
         && totals.getOutputBytes() == earlier.getTotals().getOutputBytes()
         && totals.getBadRecords() == earlier.getTotals().getBadRecords()
@@ -57,7 +73,7 @@ final class RerunComparison {
   }
 
   private void onOutputCompared(StorageResult result, JobEnded earlier, Runnable commit) {
-    if (driver.hasEnded() || driver.isFailing()) {
+    if (job.isEnding()) {
       return;
     }
     Difference difference =
@@ -67,13 +83,13 @@ final class RerunComparison {
     switch (difference) {
       case NONE -> reattachToCommit(earlier);
       case BAD_RECORDS_DELETED ->
-          driver.storage.runOperation(
+          storage.runOperation(
               new StorageOperation.RestoreBadRecords(
-                  driver.ledger.getKey(),
-                  driver.ledger.getPlan(),
-                  driver.ledger.getCommitRound(),
+                  ledger.getKey(),
+                  ledger.getPlan(),
+                  ledger.getCommitRound(),
                   earlier.getSubmission().getPlan().getBadRecordsUri(),
-                  driver.ledger.getRequest().getUmask()),
+                  ledger.getRequest().getUmask()),
               restored -> onBadRecordsRestored(restored, earlier, commit));
       case OUTPUT_DELETED -> commit.run();
       default -> replaceOrRefuse(commit, "its output changed or became unreadable during a rerun");
@@ -81,7 +97,7 @@ final class RerunComparison {
   }
 
   private void onBadRecordsRestored(StorageResult result, JobEnded earlier, Runnable commit) {
-    if (driver.hasEnded() || driver.isFailing()) {
+    if (job.isEnding()) {
       return;
     }
     if (result instanceof StorageResult.Done) {
@@ -94,18 +110,18 @@ final class RerunComparison {
 
   private void reattachToCommit(JobEnded earlier) {
     equalCommit = earlier;
-    driver.endJob(null);
+    job.endJob(null);
   }
 
   private void replaceOrRefuse(Runnable commit, String cause) {
-    if (driver.ledger.getRequest().getOverwrite() != OverwriteMode.OVERWRITE_NONE) {
+    if (ledger.getRequest().getOverwrite() != OverwriteMode.OVERWRITE_NONE) {
       commit.run();
       return;
     }
     refusal =
         "Job ID %s has committed, but %s; pass --overwrite to replace %s"
-            .formatted(driver.ledger.getId(), cause, driver.ledger.getPlan().getOutputUri());
-    driver.failJob(refusal);
+            .formatted(ledger.getId(), cause, ledger.getPlan().getOutputUri());
+    job.failJob(refusal);
   }
 
   /** Adds the result of the comparison to the job's last record. */

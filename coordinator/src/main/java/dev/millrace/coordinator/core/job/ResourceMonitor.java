@@ -17,9 +17,6 @@ import java.util.Map;
 public final class ResourceMonitor {
   private static final long HEAP_CHECK_INTERVAL_MILLIS = 200;
 
-  /** Storage must be found full twice, at least this far apart, before a job fails. */
-  static final long MIN_OVERFLOW_MILLIS = 3_000;
-
   /** After this time without a report, a job no longer counts as filling storage. */
   private static final long OVERFLOW_EXPIRY_MILLIS = 3_600_000;
 
@@ -99,21 +96,15 @@ public final class ResourceMonitor {
             });
   }
 
-  static String describeOverflow(long stagedBytes, String cause) {
-    return "The job's output does not fit into storage, of which its files took "
-        + stagedBytes
-        + " bytes: "
-        + cause;
-  }
-
   private void failIfLargest(JobDriver driver, StorageOverflow overflow) {
     long stagedBytes = overflow.largest.getOverflowingStagedBytes();
-    if (overflow.lastMillis - overflow.firstMillis >= MIN_OVERFLOW_MILLIS
+    if (overflow.lastMillis - overflow.firstMillis >= StorageOverflow.MIN_DURATION_MILLIS
         && !overflow.mayBeDueToReservations()
         && overflows.values().stream()
             .allMatch(other -> other.largest.getOverflowingStagedBytes() <= stagedBytes)) {
       overflows.clear();
-      driver.failAndFreeSpace(describeOverflow(stagedBytes, overflow.largest.getMessage()));
+      driver.failAndFreeSpace(
+          StorageOverflow.describeOverflow(stagedBytes, overflow.largest.getMessage()));
     }
   }
 

@@ -12,7 +12,7 @@ import dev.millrace.table.pipeline.Confinement;
  * Decides what a submission means whose job ID is taken. A submission without a request ID may be a
  * retry of the earlier one, so it runs the job again only if it asks to overwrite.
  */
-final class ResubmissionPolicy {
+record ResubmissionPolicy(JobRequest earlier, EarlierState state, JobRequest request) {
   /** What to do with the submission. */
   enum Action {
     REATTACH,
@@ -29,16 +29,6 @@ final class ResubmissionPolicy {
     /** It has committed, but the status of its ID is that of a later rerun, which has failed. */
     COMMITTED_BEFORE_FAILED_RERUN,
     FAILED
-  }
-
-  private final JobRequest earlier;
-  private final EarlierState state;
-  private final JobRequest request;
-
-  ResubmissionPolicy(JobRequest earlier, EarlierState state, JobRequest request) {
-    this.earlier = earlier;
-    this.state = state;
-    this.request = request;
   }
 
   /** Returns the action, or throws the rejection. */

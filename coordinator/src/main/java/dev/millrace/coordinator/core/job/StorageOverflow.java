@@ -7,6 +7,9 @@ import java.util.function.Supplier;
 
 /** A job's reports of full storage, since it last finished a task or freed room. */
 final class StorageOverflow {
+  /** Storage must be found full twice, at least this far apart, before a job fails. */
+  static final long MIN_DURATION_MILLIS = 3_000;
+
   /** Attempts that need several open files can all fail at once, although each would fit alone. */
   private static final int MAX_RESERVATION_ROUND_COUNT = 3;
 
@@ -48,5 +51,12 @@ final class StorageOverflow {
 
   boolean mayBeDueToReservations() {
     return roundCount > 0 && roundCount <= MAX_RESERVATION_ROUND_COUNT;
+  }
+
+  static String describeOverflow(long stagedBytes, String cause) {
+    return "The job's output does not fit into storage, of which its files took "
+        + stagedBytes
+        + " bytes: "
+        + cause;
   }
 }

@@ -95,8 +95,8 @@ final class StorageSequence {
     if (firstOverflowMillis == null) {
       firstOverflowMillis = clock.getActiveMillis();
     }
-    return clock.getActiveMillis() - firstOverflowMillis < ResourceMonitor.MIN_OVERFLOW_MILLIS
+    return clock.getActiveMillis() - firstOverflowMillis < StorageOverflow.MIN_DURATION_MILLIS
         ? new StorageResult.Unavailable(message)
-        : new StorageResult.Failed(ResourceMonitor.describeOverflow(stagedBytes, message));
+        : new StorageResult.Failed(StorageOverflow.describeOverflow(stagedBytes, message));
   }
 }

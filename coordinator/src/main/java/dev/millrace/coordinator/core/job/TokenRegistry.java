@@ -16,16 +16,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Issues, revokes and looks up user tokens. */
-final class TokenRegistry {
-  private final DurableState state;
-  private final Outbox outbox;
-  private final RequestDeduplicator deduplicator;
-
-  TokenRegistry(DurableState state, Outbox outbox, RequestDeduplicator deduplicator) {
-    this.state = state;
-    this.outbox = outbox;
-    this.deduplicator = deduplicator;
-  }
+record TokenRegistry(DurableState state, Outbox outbox, RequestDeduplicator deduplicator) {
 
   TokenView issueToken(Request.IssueToken request, String idempotencyKey, long nowMillis) {
     RequestValidator.checkAdministrator(request.caller());

@@ -28,16 +28,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /** Adopts the attempts and outputs that a registration lists, as far as they are still of use. */
-public final class InventoryAdopter {
-  private final TaskGraph graph;
-  private final MapOutputTracker catalog;
-  private final WinnerSelector winners;
-
-  public InventoryAdopter(TaskGraph graph, MapOutputTracker catalog, WinnerSelector winners) {
-    this.graph = graph;
-    this.catalog = catalog;
-    this.winners = winners;
-  }
+public record InventoryAdopter(TaskGraph graph, MapOutputTracker catalog, WinnerSelector winners) {
 
   public void adoptInventory(Worker worker, Register register) {
     for (JobKey key : register.getJobsList()) {

@@ -17,7 +17,7 @@ import java.util.List;
  * over a prefix differed, or that skipped records for a declared exception, needs two whole
  * attempts in any case and in every mode.
  */
-public final class VerificationSampler {
+public record VerificationSampler(Cluster cluster, TaskGraph graph) {
   // From these sizes, two runs over a prefix cost much less than another attempt.
   private static final long LARGE_SPLIT_BYTES = 8 << 20;
   private static final long LARGE_PARTITION_BYTES = 1 << 20;
@@ -32,14 +32,6 @@ public final class VerificationSampler {
   }
 
   private static final Attachable.Key<Samples> SAMPLES = new Attachable.Key<>(Samples::new);
-
-  private final Cluster cluster;
-  private final TaskGraph graph;
-
-  public VerificationSampler(Cluster cluster, TaskGraph graph) {
-    this.cluster = cluster;
-    this.graph = graph;
-  }
 
   /** Returns whether the next attempt of {@code task} should verify a prefix of its input. */
   public boolean needsPrefixVerification(Task task) {

@@ -21,25 +21,12 @@ import dev.millrace.protocol.message.VerifyMode;
 import java.util.List;
 
 /** Decides which successful attempts count, compares repeated ones, and revokes winners. */
-public final class WinnerSelector {
-  private final Outbox outbox;
-  private final TaskGraph graph;
-  private final MapOutputTracker catalog;
-  private final RetryPolicy retries;
-  private final VerificationSampler sampler;
-
-  public WinnerSelector(
-      Outbox outbox,
-      TaskGraph graph,
-      MapOutputTracker catalog,
-      RetryPolicy retries,
-      VerificationSampler sampler) {
-    this.sampler = sampler;
-    this.outbox = outbox;
-    this.graph = graph;
-    this.catalog = catalog;
-    this.retries = retries;
-  }
+public record WinnerSelector(
+    Outbox outbox,
+    TaskGraph graph,
+    MapOutputTracker catalog,
+    RetryPolicy retries,
+    VerificationSampler sampler) {
 
   /** Ends a running attempt that reported {@code result}. This may end the job. */
   public void onSuccess(Attempt attempt, AttemptResult result) {

@@ -21,28 +21,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates a job's progress and says what it is waiting for. */
-public final class JobExplainer {
+public record JobExplainer(
+    LogicalClock clock,
+    Cluster cluster,
+    TaskGraph graph,
+    FetchFailurePolicy fetchFailures,
+    EndEstimator ends) {
   /** The maps' part of the progress figure of a job that has reducers. */
   private static final double MAP_PROGRESS_WEIGHT = 0.7;
-
-  private final LogicalClock clock;
-  private final Cluster cluster;
-  private final TaskGraph graph;
-  private final FetchFailurePolicy fetchFailures;
-  private final EndEstimator ends;
-
-  public JobExplainer(
-      LogicalClock clock,
-      Cluster cluster,
-      TaskGraph graph,
-      FetchFailurePolicy fetchFailures,
-      EndEstimator ends) {
-    this.clock = clock;
-    this.cluster = cluster;
-    this.graph = graph;
-    this.fetchFailures = fetchFailures;
-    this.ends = ends;
-  }
 
   public JobActivity describeJob(Job job) {
     double mapWeight = job.getMaps().feedsReducers() ? MAP_PROGRESS_WEIGHT : 1;

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Measures how far shared scans and locality move each job's maps from an equal share. */
-final class ShareWeights {
+record ShareWeights(TimeRecorder times) {
   /** A task counts only at its end, so the first waves of a job are assumed to be fair. */
   private static final int ASSUMED_WAVE_COUNT = 2;
 
@@ -19,12 +19,6 @@ final class ShareWeights {
   }
 
   private static final Attachable.Key<Usage> USAGE = new Attachable.Key<>(Usage::new);
-
-  private final TimeRecorder times;
-
-  ShareWeights(TimeRecorder times) {
-    this.times = times;
-  }
 
   /** Compares the map time that {@code peers}, which have equal claims, got since the last call. */
   void samplePeers(List<Job> peers) {

@@ -30,7 +30,7 @@ import java.util.regex.Pattern;
  * Only one seal exists for each N, and a nonce is never reused, so a generation's name cannot
  * reappear once it is retired.
  */
-public final class DirectoryLogStore implements LogStore {
+public record DirectoryLogStore(FileSystem storage, StoragePath root) implements LogStore {
   private static final String PENDING = "pending";
   private static final String ACTIVE = "generation";
   private static final String RETIRED = "retired";
@@ -39,14 +39,6 @@ public final class DirectoryLogStore implements LogStore {
   private static final Pattern BATCH_NAME = Pattern.compile("batch-([0-9]{1,18})");
 
   private record Generation(String state, BatchId start) {}
-
-  private final FileSystem storage;
-  private final StoragePath root;
-
-  public DirectoryLogStore(FileSystem storage, StoragePath root) {
-    this.storage = storage;
-    this.root = root;
-  }
 
   @Override
   public void createIfAbsent(BatchId start, byte[] firstBatch, byte[] origin)
