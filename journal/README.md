@@ -121,6 +121,7 @@
 
 | Decision | Outcome |
 |---|---|
+| [Receipts and the diff](decisions/receipts.md) | A receipt is due from the record that ends a run until storage has it. The diff is a generated pipeline |
 | [Fencing the log](decisions/log-fencing.md) | Each generation's name has a nonce, and its last batch names the next. A standby probes the leader before it takes over |
 | [The log's latency](decisions/log-latency.md) | The leader opened spare files in advance. [The log under saturation](decisions/log-under-saturation.md) replaced them |
 | [The log under saturation](decisions/log-under-saturation.md) | On HDFS, batches and small artifacts are extended attributes, which wait for no DataNode |

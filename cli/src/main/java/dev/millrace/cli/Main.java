@@ -20,6 +20,7 @@ import dev.millrace.cli.node.CoordinatorCommand;
 import dev.millrace.cli.node.KeysCommand;
 import dev.millrace.cli.node.WorkerCommand;
 import dev.millrace.cli.prepare.PrepareCommand;
+import dev.millrace.cli.run.DiffCommand;
 import dev.millrace.cli.run.ExplainCommand;
 import dev.millrace.cli.run.RunCommand;
 import dev.millrace.cli.streaming.StreamingCommand;
@@ -103,6 +104,7 @@ public final class Main {
         ReportCommand.class,
         ReceiptsCommand.class,
         VerifyCommand.class,
+        DiffCommand.class,
         GenerateCommand.class,
         ClusterCommand.class,
         WorkersCommand.class,

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import picocli.CommandLine.Option;
 
 /** The options that define Iceberg catalogs for one job. */
-final class CatalogOptions {
+public final class CatalogOptions {
   @Option(
       names = "--catalog",
       paramLabel = "NAME=URI",
@@ -25,13 +25,19 @@ final class CatalogOptions {
           "An option of a catalog, such as lake.token=env:VARIABLE or lake.warehouse=URI.")
   private List<String> options = new ArrayList<>();
 
-  /** No error quotes a value, which may be a secret. */
   PreparedProgram addToProgram(PreparedProgram program) {
     Map<String, String> settings = new TreeMap<>(program.settings());
+    settings.putAll(parseSettings());
+    return new PreparedProgram(program.name(), settings, program.parameters(), program.artifacts());
+  }
+
+  /** No error quotes a value, which may be a secret. */
+  public Map<String, String> parseSettings() {
+    Map<String, String> settings = new TreeMap<>();
     catalogs.forEach(text -> addSetting(settings, "--catalog needs NAME=URI", text, ".uri"));
     options.forEach(
         text -> addSetting(settings, "--catalog-option needs NAME.KEY=VALUE", text, ""));
-    return new PreparedProgram(program.name(), settings, program.parameters(), program.artifacts());
+    return settings;
   }
 
   private static void addSetting(

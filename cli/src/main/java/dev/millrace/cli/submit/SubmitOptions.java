@@ -87,6 +87,10 @@ public final class SubmitOptions {
     return scheduling.hasTopPriority();
   }
 
+  public boolean printsOutcomeAsText() {
+    return !detach && !isJson();
+  }
+
   public boolean isJson() {
     return json.isEnabled();
   }

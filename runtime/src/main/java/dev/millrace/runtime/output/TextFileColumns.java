@@ -9,6 +9,7 @@ import dev.millrace.format.reader.InputFormat;
 import dev.millrace.format.reader.SplitInput;
 import dev.millrace.format.record.InputChunk;
 import dev.millrace.format.record.JobSettings;
+import dev.millrace.format.writer.OutputCompression;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.ObjectStore;
 import dev.millrace.table.manifest.InputSplit;
@@ -21,7 +22,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Reads the columns of a stored text file, and the kinds of their values, from its first rows. */
-final class TextFileColumns {
+public final class TextFileColumns {
   private static final int SAMPLE_BYTES = 16 << 10;
   static final int MAX_ROW_COUNT = 100;
   private static final Pattern INTEGER = Pattern.compile("[-+]?\\d+");
@@ -49,6 +50,24 @@ final class TextFileColumns {
       return new ColumnList(Map.of());
     }
     return new ColumnList(columns.kindsByName);
+  }
+
+  /** Returns the {@link ColumnList} kinds of a file whose header, or lack of one, is declared. */
+  public static Map<String, String> readKinds(
+      ObjectStore storage, InputFile file, InputFormat format, boolean hasHeader) {
+    boolean isJson = format == InputFormat.JSON;
+    OutputFormat written =
+        isJson
+            ? OutputFormat.JSON
+            : format == InputFormat.CSV ? OutputFormat.CSV : OutputFormat.TSV;
+    var options =
+        new OutputOptions(written, OutputCompression.NONE, hasHeader && !isJson, List.of());
+    Map<String, String> kinds = readColumns(storage, file, options).typesByName();
+    if (kinds.isEmpty() && !readFirstLines(storage, file).isBlank()) {
+      throw new IllegalArgumentException(
+          "the first rows of " + file.path() + " are not a table of " + written);
+    }
+    return kinds;
   }
 
   /** Returns whole lines, each with its line feed, and no byte order mark. */
