@@ -178,11 +178,9 @@ public final class SchemaCheck {
     while (!other.getParent().equals(own.getParent()) && other.isPartition()) {
       other = other.getParent();
     }
-    return own.isPartition() && other.isPartition() && getColumn(own).equals(getColumn(other));
-  }
-
-  private static String getColumn(StoragePath partition) {
-    return ColumnNames.normalizeName(partition.getName().split("=", 2)[0]);
+    return own.isPartition()
+        && other.isPartition()
+        && Backfill.getColumn(own).equals(Backfill.getColumn(other));
   }
 
   /** Starts with the partitions that share most of the output's path. */
@@ -234,7 +232,7 @@ public final class SchemaCheck {
 
   private static List<String> listColumns(StoragePath directory) {
     return Stream.iterate(directory, StoragePath::isPartition, StoragePath::getParent)
-        .map(SchemaCheck::getColumn)
+        .map(Backfill::getColumn)
         .toList();
   }
 

@@ -103,7 +103,8 @@ public record Announcements(List<Announcement> entries) {
         table,
         parseNames(table, names),
         announcement -> {
-          if (mayExist(storage, announcement.layout().getRoot())) {
+          if (OutputPathChecker.findExistence(storage, announcement.layout().getRoot())
+              .orElse(true)) {
             activeById.put(announcement.layout().submissionId(), announcement);
           } else {
             deleteEntries(storage, table, announcement.formatNames());
@@ -236,17 +237,6 @@ public record Announcements(List<Announcement> entries) {
     }
     return new Announcement(
         new StagingLayout(table.resolve(fields.getFirst()), UUID.fromString(id)), settings);
-  }
-
-  private static boolean mayExist(FileSystem storage, StoragePath path)
-      throws StorageUnavailableException {
-    try {
-      return storage.exists(path);
-    } catch (StorageUnavailableException e) {
-      throw e;
-    } catch (StorageException _) {
-      return true; // It is below a directory that only another user can enter.
-    }
   }
 
   private static void deleteEntries(FileSystem storage, StoragePath table, List<String> names)

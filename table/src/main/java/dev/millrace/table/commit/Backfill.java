@@ -11,6 +11,7 @@ import dev.millrace.table.layout.BackfillSettings;
 import dev.millrace.table.layout.IncompleteNames;
 import dev.millrace.table.layout.PartitionValues;
 import dev.millrace.table.layout.TableFormats;
+import dev.millrace.table.predicate.ColumnPath;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -29,8 +30,6 @@ import java.util.stream.Stream;
 public final class Backfill {
   private static final Pattern FORMAT_SUFFIX =
       Pattern.compile("\\.(csv|json|parquet)(\\.(gz|zst|bz2))?$");
-
-  private static final Pattern SEPARATOR = Pattern.compile("[-_ ()]");
 
   /** A day without rows may hold only such a file. */
   private static final Pattern DESCRIPTION_FILE = Pattern.compile("(?i)manifest|schema|readme");
@@ -197,10 +196,10 @@ public final class Backfill {
       List<StoragePath> siblings = listPartitions(storage, path.getParent(), others);
       for (StoragePath sibling : siblings) {
         String[] other = sibling.getName().split("=", 2);
-        String column = normalizeColumn(other[0]);
-        if ((column.equals(normalizeColumn(own[0]))
+        String column = getColumn(sibling);
+        if ((column.equals(getColumn(path))
                 ? !other[0].equals(own[0]) && other[1].equals(own[1])
-                : columns.contains(column) && columns.contains(normalizeColumn(own[0])))
+                : columns.contains(column) && columns.contains(getColumn(path)))
             && mayGetRows(storage, sibling, others)) {
           throw new IllegalArgumentException(
               "Output %s could repeat rows of %s; name the partition columns with the table's spelling and in its order%s"
@@ -226,7 +225,7 @@ public final class Backfill {
   private static List<String> listColumns(Map<String, String> settings) {
     return Arrays.stream(
             settings.getOrDefault(BackfillSettings.PARTITION_COLUMNS_SETTING, "").split(","))
-        .map(Backfill::normalizeColumn)
+        .map(ColumnPath::normalizeName)
         .toList();
   }
 
@@ -336,10 +335,10 @@ public final class Backfill {
   private static void checkSiblings(
       FileSystem storage, StoragePath partition, List<StoragePath> siblings, Announcements others)
       throws StorageUnavailableException {
-    String column = normalizeColumn(partition.getName().split("=", 2)[0]);
+    String column = getColumn(partition);
     boolean isFirstWithRows = true;
     for (StoragePath sibling : siblings) {
-      if (!getColumn(sibling.getName()).equals(column) && mayGetRows(storage, sibling, others)) {
+      if (!getColumn(sibling).equals(column) && mayGetRows(storage, sibling, others)) {
         throw createLayoutError(partition, sibling, others);
       }
       isFirstWithRows = isFirstWithRows && !mayHoldRows(storage, sibling);
@@ -426,12 +425,13 @@ public final class Backfill {
     if (count == 0 || !path.isPartition()) {
       return List.of(path);
     }
-    String column = getColumn(path.getName());
+    String column = getColumn(path);
     List<StoragePath> spellings = new ArrayList<>();
     for (StoragePath parent :
         listSpellings(storage, path.getParent(), count - 1, others, matcher)) {
       for (StoragePath sibling : listPartitions(storage, parent, others)) {
-        if (isSpelling(sibling.getName(), column, count - 1, matcher)) {
+        if (getColumn(sibling).equals(column)
+            && matcher.isOwnValue(count - 1, PartitionValues.getValue(sibling.getName()))) {
           spellings.add(sibling);
         }
       }
@@ -439,18 +439,9 @@ public final class Backfill {
     return spellings;
   }
 
-  private static boolean isSpelling(String name, String column, int index, ValueMatcher matcher) {
-    return getColumn(name).equals(column)
-        && matcher.isOwnValue(index, PartitionValues.getValue(name));
-  }
-
-  private static String getColumn(String partitionName) {
-    return normalizeColumn(partitionName.split("=", 2)[0]);
-  }
-
-  /** Readers match a column regardless of case and separators. */
-  private static String normalizeColumn(String name) {
-    return SEPARATOR.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+  /** Returns the column that a directory's name holds, in the form in which readers compare it. */
+  public static String getColumn(StoragePath partition) {
+    return ColumnPath.normalizeName(partition.getName().split("=", 2)[0]);
   }
 
   private static List<StoragePath> listPartitions(

@@ -3,6 +3,7 @@ package dev.millrace.table.commit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.millrace.protocol.security.Digests;
 import dev.millrace.storage.ConcurrentCalls;
 import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.LocatedStatus;
@@ -11,7 +12,6 @@ import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.table.layout.StagingLayout;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
@@ -54,24 +54,24 @@ public record OutputListing(
     NavigableMap<String, FileStatus> directories = new ConcurrentSkipListMap<>();
     List<String> prefixes = List.of("");
     for (int depth = 0; !prefixes.isEmpty(); depth++) {
-      List<String> level = prefixes;
+
       boolean descend = depth < MAX_DEPTH;
       Set<String> nextLevel = new ConcurrentSkipListSet<>();
-      ConcurrentCalls.runForEachIndex(
+      ConcurrentCalls.runForEach(
           directory,
-          level.size(),
-          index -> {
-            for (LocatedStatus entry : storage.listLocated(directory.resolve(level.get(index)))) {
+          prefixes,
+          prefix -> {
+            for (LocatedStatus entry : storage.listLocated(directory.resolve(prefix))) {
               String name = entry.status().path().getName();
               if (descend
                   && entry.status().isDirectory()
                   && !entry.status().isLink()
                   && !entry.status().isHidden()) {
-                directories.put(level.get(index) + name + "/", entry.status());
-                nextLevel.add(level.get(index) + name + "/");
+                directories.put(prefix + name + "/", entry.status());
+                nextLevel.add(prefix + name + "/");
               } else {
                 check.checkFile(entry.status());
-                files.put(level.get(index) + name, entry);
+                files.put(prefix + name, entry);
               }
             }
             if (files.size() > MAX_FILE_COUNT) {
@@ -115,12 +115,7 @@ public record OutputListing(
    * the coordinator's log, so its definition must not change.
    */
   public String computeDigest(String prefix) {
-    MessageDigest digest;
-    try {
-      digest = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
+    MessageDigest digest = Digests.createSha256();
     selectFiles(prefix)
         .forEach(
             (path, entry) -> {

@@ -7,6 +7,7 @@ import dev.millrace.storage.InputFile;
 import dev.millrace.storage.StagingNames;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUnavailableException;
 import dev.millrace.table.layout.IncompleteNames;
 import dev.millrace.table.layout.StagingLayout;
 import dev.millrace.table.layout.TableFormats;
@@ -91,10 +92,7 @@ public final class OutputPathChecker {
             "Output " + output + " would repeat the partition " + other + "; name that directory");
       }
     }
-    StoragePath ancestor = output.getParent();
-    while (!ancestor.isRoot() && !storage.exists(ancestor)) {
-      ancestor = ancestor.getParent();
-    }
+    StoragePath ancestor = Backfill.findExistingPath(storage, output.getParent());
     return isCommittedOutput(storage, ancestor)
         ? Optional.of(
             "Output "
@@ -109,11 +107,11 @@ public final class OutputPathChecker {
       throws StorageException {
     // The look-ups spare the listing of an ordinary directory, which may be very large.
     var hasFirstPart = new AtomicBoolean();
-    ConcurrentCalls.runForEachIndex(
+    ConcurrentCalls.runForEach(
         directory,
-        FIRST_PART_NAMES.size(),
-        index -> {
-          if (storage.exists(directory.resolve(FIRST_PART_NAMES.get(index)))) {
+        FIRST_PART_NAMES,
+        name -> {
+          if (storage.exists(directory.resolve(name))) {
             hasFirstPart.set(true);
           }
         });
@@ -125,5 +123,17 @@ public final class OutputPathChecker {
     return entries.stream().anyMatch(OutputListing::isPart)
         && entries.stream()
             .allMatch(entry -> PART_OR_HIDDEN_NAME.matcher(entry.path().getName()).matches());
+  }
+
+  /** Returns whether {@code path} exists, or empty if only another user can enter its directory. */
+  public static Optional<Boolean> findExistence(FileSystem storage, StoragePath path)
+      throws StorageUnavailableException {
+    try {
+      return Optional.of(storage.exists(path));
+    } catch (StorageUnavailableException e) {
+      throw e;
+    } catch (StorageException _) {
+      return Optional.empty();
+    }
   }
 }

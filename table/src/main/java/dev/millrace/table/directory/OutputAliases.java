@@ -5,9 +5,9 @@ import dev.millrace.storage.ConcurrentCalls;
 import dev.millrace.storage.FileSystem;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
-import dev.millrace.storage.StorageUnavailableException;
 import dev.millrace.storage.file.LocalMounts;
 import dev.millrace.table.OutputCommitter.OtherOutput;
+import dev.millrace.table.commit.OutputPathChecker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,7 +47,8 @@ final class OutputAliases {
         staging,
         List.copyOf(jobIdsByAliasUri.entrySet()),
         alias -> {
-          if (isVisible(storage, StoragePath.parse(alias.getKey()))) {
+          if (OutputPathChecker.findExistence(storage, StoragePath.parse(alias.getKey()))
+              .orElse(false)) {
             ownerIds.add(alias.getValue());
           }
         });
@@ -104,17 +105,6 @@ final class OutputAliases {
       return LocalMounts.listAliases(Path.of(path.path())).stream().map(StoragePath::of).toList();
     } catch (IOException e) {
       throw StorageException.wrap(path, e);
-    }
-  }
-
-  private static boolean isVisible(FileSystem storage, StoragePath path)
-      throws StorageUnavailableException {
-    try {
-      return storage.exists(path);
-    } catch (StorageUnavailableException e) {
-      throw e;
-    } catch (StorageException _) {
-      return false; // It is below a directory that only another user can enter.
     }
   }
 }

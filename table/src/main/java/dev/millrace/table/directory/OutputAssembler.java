@@ -117,16 +117,12 @@ final class OutputAssembler {
     OutputListing listing;
     // A deposed leader can create an earlier round, and move files into it, at any time.
     do {
-      List<WinnerFile> files = missing;
-      ConcurrentCalls.runForEachIndex(
-          directory,
-          files.size(),
-          index -> moveWinner(files.get(index), directory, selectDirectory));
+      ConcurrentCalls.runForEach(
+          directory, missing, file -> moveWinner(file, directory, selectDirectory));
       listing = OutputListing.listOutput(storage, directory);
       missing = findMissingFiles(winners, listing);
     } while (!missing.isEmpty() && discoverEarlierRounds());
-    ConcurrentCalls.runForEachIndex(
-        directory, directories.size(), index -> storage.syncDirectory(directories.get(index)));
+    ConcurrentCalls.runForEach(directory, directories, storage::syncDirectory);
     return listing;
   }
 
@@ -148,8 +144,7 @@ final class OutputAssembler {
     List<StoragePath> directories = new ArrayList<>(List.of(directory));
     for (Set<String> paths : pathsByDepth.values()) {
       List<StoragePath> level = paths.stream().map(directory::resolve).toList();
-      ConcurrentCalls.runForEachIndex(
-          directory, level.size(), index -> storage.createDirectory(level.get(index)));
+      ConcurrentCalls.runForEach(directory, level, storage::createDirectory);
       directories.addAll(level);
     }
     return directories;

@@ -12,6 +12,7 @@ import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
 import dev.millrace.storage.file.FileStorage;
+import dev.millrace.storage.file.MountLookup;
 import dev.millrace.table.ContentDigest;
 import dev.millrace.table.StorageResult.Difference;
 import dev.millrace.table.commit.ContentVerifier;
@@ -61,7 +62,7 @@ record OutputComparator(FileSystem storage, JobEnded job, StoragePath output) {
   }
 
   /** A new run would commit into the bare mount point, where the mount would later hide it. */
-  void requireMounted(StagingDirectory.MountTable mounts) throws StorageException {
+  void requireMounted(MountLookup mounts) throws StorageException {
     String mount = job.getSubmission().getPlan().getOutputMount();
     Optional<String> mountPoint = Optional.empty();
     if (StagingDirectory.isUnmounted(storage, output, mount)) {

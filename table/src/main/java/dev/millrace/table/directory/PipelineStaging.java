@@ -2,7 +2,6 @@ package dev.millrace.table.directory;
 
 import dev.millrace.protocol.log.FinishedStage;
 import dev.millrace.protocol.log.JobPlan;
-import dev.millrace.protocol.log.PartitionSummary;
 import dev.millrace.protocol.log.PipelinePlan;
 import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.protocol.message.StagedFile;
@@ -23,6 +22,7 @@ import dev.millrace.table.commit.OutputListing;
 import dev.millrace.table.directory.StagingDirectory.Round;
 import dev.millrace.table.layout.BackfillSettings;
 import dev.millrace.table.pipeline.StageLayout;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -77,8 +77,7 @@ final class PipelineStaging {
       FinishedStage stage = pipeline.getFinishedStages(index);
       String name = pipeline.getStageNames(index);
       boolean hasAllFiles =
-          stage.getPartitionsList().stream()
-              .flatMap(partition -> partition.getOutputsList().stream())
+          listRowFiles(stage).stream()
               .allMatch(file -> output.hasClosedFile(file.getPath(), file.getLength()));
       if (!hasAllFiles
           || !(stage.getRowDigest().isEmpty()
@@ -91,15 +90,13 @@ final class PipelineStaging {
       }
     }
     for (FinishedStage stage : pipeline.getFinishedStagesList()) {
-      for (PartitionSummary partition : stage.getPartitionsList()) {
-        for (StagedFile file : partition.getOutputsList()) {
-          // The NameNode lists no replica of a dead DataNode, which may return with its disk.
-          if (!output.hasIntactFile(file.getPath(), file.getLength())) {
-            throw new StorageUnavailableException(
-                "No live DataNode has an intact replica of a block of the finished file "
-                    + file.getPath(),
-                null);
-          }
+      for (StagedFile file : listRowFiles(stage)) {
+        // The NameNode lists no replica of a dead DataNode, which may return with its disk.
+        if (!output.hasIntactFile(file.getPath(), file.getLength())) {
+          throw new StorageUnavailableException(
+              "No live DataNode has an intact replica of a block of the finished file "
+                  + file.getPath(),
+              null);
         }
       }
     }
@@ -110,8 +107,7 @@ final class PipelineStaging {
       throws StorageException {
     for (int index = 0; index < pipeline.getFinishedStagesCount(); index++) {
       Map<String, FileChecksum> checksumsByPath = new TreeMap<>();
-      pipeline.getFinishedStages(index).getPartitionsList().stream()
-          .flatMap(partition -> partition.getOutputsList().stream())
+      listRowFiles(pipeline.getFinishedStages(index))
           .forEach(file -> checksumsByPath.put(file.getPath(), OutputAssembler.getChecksum(file)));
       if (!output.listCorruptFiles(checksumsByPath).isEmpty()) {
         throw StageLayout.createDamageError(pipeline.getStageNames(index));
@@ -256,5 +252,11 @@ final class PipelineStaging {
     } catch (PathNotFoundException | PathExistsException _) {
       // An earlier try, or another leader, has moved it.
     }
+  }
+
+  private static List<StagedFile> listRowFiles(FinishedStage stage) {
+    return stage.getPartitionsList().stream()
+        .flatMap(part -> part.getOutputsList().stream())
+        .toList();
   }
 }

@@ -12,10 +12,10 @@ import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
 import dev.millrace.storage.file.FileStorage;
+import dev.millrace.storage.file.MountLookup;
 import dev.millrace.table.StorageResult;
 import dev.millrace.table.commit.OutputCommit;
 import dev.millrace.table.commit.OutputPreparation;
-import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -40,11 +40,6 @@ final class StagingDirectory {
     StoragePath getBadRecords() {
       return directory.resolve("bad-records");
     }
-  }
-
-  /** See {@link FileStorage#findUnmountedMountPoint}. */
-  interface MountTable {
-    Optional<Path> findUnmountedMountPoint(StoragePath path) throws StorageException;
   }
 
   private static final Pattern ROUND_NAME = Pattern.compile("round-([0-9]{1,9})");
@@ -141,7 +136,7 @@ final class StagingDirectory {
     requireMounted(outputIdentity, new FileStorage()::findUnmountedMountPoint);
   }
 
-  void requireMounted(String outputIdentity, MountTable mounts) throws StorageException {
+  void requireMounted(String outputIdentity, MountLookup mounts) throws StorageException {
     if ((mount.isEmpty() ? isBelowBareMountPoint(mounts) : isUnmounted(storage, root, mount))
         && !isPublished(outputIdentity)) {
       throw new StorageUnavailableException(
@@ -155,7 +150,7 @@ final class StagingDirectory {
   }
 
   /** For a job of a release that recorded no mount. */
-  private boolean isBelowBareMountPoint(MountTable mounts) throws StorageException {
+  private boolean isBelowBareMountPoint(MountLookup mounts) throws StorageException {
     return root.isLocal()
         && !storage.exists(root)
         && storage.findMount(root).isPresent()
@@ -174,10 +169,8 @@ final class StagingDirectory {
 
   void deleteAttemptFiles() throws StorageException {
     List<FileStatus> files = storage.listDirectory(attemptDirectory);
-    ConcurrentCalls.runForEachIndex(
-        attemptDirectory,
-        files.size(),
-        index -> storage.deleteRecursively(files.get(index).path()));
+    ConcurrentCalls.runForEach(
+        attemptDirectory, files, file -> storage.deleteRecursively(file.path()));
   }
 
   /** Returns the names in the attempt directory, and deletes {@code obsoleteNames} from it. */

@@ -9,6 +9,7 @@ import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
 import dev.millrace.storage.file.FileStorage;
+import dev.millrace.storage.file.MountLookup;
 import dev.millrace.storage.log.directory.DirectoryLogStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,11 +32,6 @@ import org.slf4j.LoggerFactory;
 public final class LogMarker {
   private static final Logger LOG = LoggerFactory.getLogger(LogMarker.class);
   private static final Duration TEMPORARY_MARKER_LIFETIME = Duration.ofDays(3_650);
-
-  /** See {@link FileStorage#findUnmountedMountPoint}. */
-  interface MountTable {
-    Optional<Path> findUnmountedMountPoint(StoragePath path) throws StorageException;
-  }
 
   private final StoragePath stateDirectory;
   private final Path keyDirectory;
@@ -81,7 +77,7 @@ public final class LogMarker {
     requireNewStateDirectory(new FileStorage()::findUnmountedMountPoint);
   }
 
-  void requireNewStateDirectory(MountTable mounts) throws StorageException {
+  void requireNewStateDirectory(MountLookup mounts) throws StorageException {
     if (!stateDirectory.isLocal()) {
       return;
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.millrace.protocol.security.ClusterKeys;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
+import dev.millrace.storage.file.MountLookup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,8 +66,7 @@ class LogMarkerTest {
   @Test
   void refusesANewLogOnABareMountPointUnlessTheKeysAreThereToo() throws IOException {
     Path mountPoint = directory.resolve("volume");
-    LogMarker.MountTable mounts =
-        path -> Optional.of(mountPoint).filter(Path.of(path.path())::startsWith);
+    MountLookup mounts = path -> Optional.of(mountPoint).filter(Path.of(path.path())::startsWith);
 
     assertThatThrownBy(() -> createMarker("keys", "volume/state").requireNewStateDirectory(mounts))
         .hasMessageContaining("is in /etc/fstab but is not mounted");
