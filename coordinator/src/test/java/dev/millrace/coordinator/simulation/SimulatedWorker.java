@@ -212,6 +212,7 @@ final class SimulatedWorker {
       case START_ATTEMPT -> startAssignment(message.getStartAttempt());
       case CANCEL_ATTEMPT -> cancelAttempt(message.getCancelAttempt().getAttempt());
       case WRITE_SHUFFLE_FILE -> startWrite(message.getWriteShuffleFile());
+      case PREFETCH_SHUFFLE_FILES -> simulation.countEvent("prefetched replicas");
       case LOCATION_HINT -> requestLocations(message.getLocationHint().getJob());
       case LOCATION_DELTA -> {
         JobKey job = message.getLocationDelta().getJob();
