@@ -9,6 +9,7 @@
 | Decision | Outcome |
 |---|---|
 | [Modules](decisions/modules.md) | The engine is split into table, format, shuffle and runtime. Shuffle depends on format for the record encoding |
+| [The size of the main sources](decisions/code-size.md) | About 1% is repeated or dead, so a budget of 125,000 lines would cost features. The class cycles of `core.job` are gone |
 | [`ObjectStore`](decisions/object-store.md) | Storage operations that need no rename have their own interface, which the file-system interface extends |
 | [`TableScan`](decisions/table-scan.md) | One stateless interface pins and verifies inputs, for the coordinator and the command line |
 | [`OutputCommitter`](decisions/output-committer.md) | A stateless committer has one method for each step, and the coordinator keeps the sequence |
@@ -152,6 +153,7 @@
 |---|---|
 | [The sequential runner](decisions/sequential-runner.md) | The reference for byte-identical output has its own simple external sort |
 | [The simulation](decisions/simulation.md) | The real log and commit code runs on the JDK's continuations, under seeded faults |
+| [The order of the tests](decisions/test-schedule.md) | One build comes first, then the modules' tests run concurrently, and the system tests alone |
 | [The fault harness](decisions/fault-harness.md) | Pure checkers judge a recorded history, and gates hold tasks until a fault has begun |
 
 ## Experiments
