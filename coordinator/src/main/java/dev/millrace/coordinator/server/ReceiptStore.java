@@ -2,6 +2,7 @@ package dev.millrace.coordinator.server;
 
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.RequestRejectedException;
+import dev.millrace.coordinator.core.job.JobStatuses;
 import dev.millrace.coordinator.core.job.Receipts;
 import dev.millrace.coordinator.core.view.JobReport;
 import dev.millrace.coordinator.core.view.RunSummary;
@@ -115,7 +116,7 @@ final class ReceiptStore {
           RejectionReason.NOT_FOUND,
           "The receipt of run %d of job ID %s has expired".formatted(number, jobId));
     }
-    return Receipts.buildReport(readReceipt(entry, true));
+    return JobStatuses.buildReport(readReceipt(entry, true));
   }
 
   /** Deletes the receipts of the runs that ended before {@code epochMillis}, and counts them. */

@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core.job;
 
-import dev.millrace.coordinator.core.status.JobActivity;
 import dev.millrace.coordinator.core.view.JobReport;
 import dev.millrace.coordinator.core.view.RunSummary;
 import dev.millrace.protocol.log.JobEnded;
@@ -41,10 +40,6 @@ public final class Receipts {
     program.putAllParameters(redactValues(program.getParametersMap()));
     program.putAllSettings(redactValues(program.getSettingsMap()));
     return receipt.build();
-  }
-
-  public static JobReport buildReport(JobEnded run) {
-    return JobReports.buildReport(JobQueries.buildEndedStatus(run, JobActivity.NONE), run, null);
   }
 
   public static RunSummary summarizeRun(int number, JobEnded run) {
