@@ -25,6 +25,14 @@ public interface Pipeline {
     /** Adds a stage that maps two sources, which may be the same, to one key and value type. */
     Stage addJoin(
         String name, Class<? extends JoinMapper<?, ?, ?, ?>> job, Source left, Source right);
+
+    /**
+     * Like {@link #addJoin}, but reduces only the keys that {@code left} emits, which suffices for
+     * an inner or a left outer join. Most other records are then not shuffled. The job is a {@link
+     * Reducer} without aggregates, {@code combine}, {@link GroupBy} or {@link Partitioner}.
+     */
+    Stage addLeftJoin(
+        String name, Class<? extends JoinMapper<?, ?, ?, ?>> job, Source left, Source right);
   }
 
   /** Input files, or the result of a stage. */

@@ -35,6 +35,15 @@ public record StageSettings(JobSettings settings) {
     return with(INPUT_PREFIX + sourceIndex, inputName);
   }
 
+  /** Declares a left join, whose left records are the result of {@code stageName}. */
+  public StageSettings withLeftStage(String stageName) {
+    return with(StageLayout.LEFT_STAGE, stageName);
+  }
+
+  public Optional<String> findLeftStage() {
+    return settings.getValue(StageLayout.LEFT_STAGE);
+  }
+
   public StageSettings withLookupType(String stageName, String typeSignature) {
     return with(LOOKUP_TYPE_PREFIX + stageName, typeSignature);
   }

@@ -1,5 +1,6 @@
 package dev.millrace.runtime.javajob;
 
+import org.jspecify.annotations.Nullable;
 import dev.millrace.api.JobContext.Phase;
 import dev.millrace.api.Partitioner;
 import dev.millrace.format.encoding.ColumnFormatter;
@@ -34,6 +35,9 @@ final class JavaProgram implements JobProgram {
   private final JobParameters parameters;
   private final SideFiles sideFiles;
 
+  /** Keeps the filter, which is otherwise only weakly reachable, between this program's tasks. */
+  private @Nullable KeyFilter keyFilter;
+
   JavaProgram(JobCode code, JobParameters parameters, SideFiles sideFiles) {
     this.code = code;
     this.parameters = parameters;
@@ -42,6 +46,19 @@ final class JavaProgram implements JobProgram {
 
   @Override
   public void map(TaskContext context, InputSource input, RecordSink output) {
+    if (context.getStage().findLeftStage().isEmpty()) {
+      mapSplit(context, input, output);
+    } else if (context.getPartitionCount() == 0) {
+      throw new TaskFailure(TaskFailure.Kind.INVALID_JOB, "A left join needs at least 1 reducer");
+    } else if (context.getStage().isRightSource(context.getTaskIndex())) {
+      keyFilter = KeyFilter.loadFilter(context);
+      mapSplit(context, input, LeftJoin.wrapRightSink(context, keyFilter, output));
+    } else {
+      LeftJoin.copyLeftRecords(context, input, output);
+    }
+  }
+
+  private void mapSplit(TaskContext context, InputSource input, RecordSink output) {
     runInstance(
         context, Phase.MAP, instance -> code.mapLoop.createInstance(instance, input, output));
   }
@@ -100,13 +117,15 @@ final class JavaProgram implements JobProgram {
           TaskFailure.Kind.INVALID_JOB,
           "The job's key has its own compareTo or equals, but the client planned no task that checks them; submit the job again with this release");
     }
+    SortedRecords records =
+        context.getStage().findLeftStage().isPresent() ? new LeftJoin.Input(input) : input;
     runInstance(
         context,
         Phase.REDUCE,
         instance ->
             !code.jobClass.hasReduce() && !getAggregates().isEmpty()
                 ? new AggregateLoop(instance, input, output)
-                : code.reduceLoop.createInstance(instance, input, output));
+                : code.reduceLoop.createInstance(instance, records, output));
   }
 
   @Override

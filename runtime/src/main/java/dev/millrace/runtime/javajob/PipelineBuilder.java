@@ -1,5 +1,6 @@
 package dev.millrace.runtime.javajob;
 
+import dev.millrace.api.Partitioner;
 import dev.millrace.api.JoinMapper;
 import dev.millrace.api.KeyValue;
 import dev.millrace.api.Mapper;
@@ -83,6 +84,24 @@ public final class PipelineBuilder implements Pipeline.Graph {
     return stages.getLast();
   }
 
+  /** Maps the left source in a stage of its own, from whose result tasks build their filter. */
+  @Override
+  public Pipeline.Stage addLeftJoin(
+      String name,
+      Class<? extends JoinMapper<?, ?, ?, ?>> job,
+      Pipeline.Source left,
+      Pipeline.Source right) {
+    var leftStage = new StageBuilder(name + "-left", job, List.of(left));
+    var join = new StageBuilder(name, job, List.of(leftStage, right));
+    leftStage.reducerCount = 0;
+    leftStage.keepsResult = true;
+    leftStage.keepsKeys = true;
+    leftStage.isLeftStage = true;
+    leftStage.lookups = join.lookups;
+    stages.addAll(List.of(leftStage, join));
+    return join;
+  }
+
   /** Describes the records of a stage whose keys and values have these types. */
   static String describeKeyValue(DataType keyType, DataType valueType) {
     return KeyValue.class.getName()
@@ -102,13 +121,14 @@ public final class PipelineBuilder implements Pipeline.Graph {
     private final String name;
     private final Class<?> job;
     private final List<Pipeline.Source> sources;
-    private final List<StageBuilder> lookups = new ArrayList<>();
+    private List<StageBuilder> lookups = new ArrayList<>();
     private final List<StageBuilder> consumers = new ArrayList<>();
     private @Nullable Class<?> resultClass;
     private @Nullable Integer reducerCount;
     private boolean isPublished;
     private boolean keepsResult;
     private boolean keepsKeys;
+    private boolean isLeftStage;
 
     StageBuilder(String name, Class<?> job, List<Pipeline.Source> sources) {
       this.name = Objects.requireNonNull(name, "name");
@@ -155,9 +175,15 @@ public final class PipelineBuilder implements Pipeline.Graph {
         settings = settings.withResultClass(resultClass);
       }
       List<PipelineGraph.Source> graphSources = new ArrayList<>();
+      List<String> lookupNames = new ArrayList<>();
       for (Pipeline.Source source : sources) {
         if (source instanceof StageBuilder producer) {
-          connectSource(producer, jobClass.getInputType(graphSources.size() == 1));
+          if (producer.isLeftStage) {
+            settings = connectLeftStage(settings, producer, jobClass);
+            lookupNames.add(producer.name);
+          } else {
+            connectSource(producer, jobClass.getInputType(graphSources.size() == 1));
+          }
           settings = settings.withSourceStage(graphSources.size(), producer.name);
           graphSources.add(PipelineGraph.Source.forStage(producer.name));
         } else if (source instanceof Input input) {
@@ -168,6 +194,7 @@ public final class PipelineBuilder implements Pipeline.Graph {
         }
       }
       for (StageBuilder table : lookups) {
+        lookupNames.add(table.name);
         table.keepsResult = true;
         table.keepsKeys = true;
         settings = settings.withLookupType(table.name, table.describeRecords());
@@ -175,7 +202,7 @@ public final class PipelineBuilder implements Pipeline.Graph {
       return new PipelineGraph.Stage(
           name,
           graphSources,
-          lookups.stream().map(table -> table.name).toList(),
+          lookupNames,
           reducerCount == null && jobClass.isMapOnly() ? Integer.valueOf(0) : reducerCount,
           isPublished,
           jobClass.addToSettings(settings.settings()).values());
@@ -198,7 +225,7 @@ public final class PipelineBuilder implements Pipeline.Graph {
     }
 
     private JobClass inspectJob() {
-      if (JoinMapper.class.isAssignableFrom(job) && sources.size() == 1) {
+      if (JoinMapper.class.isAssignableFrom(job) && sources.size() == 1 && !isLeftStage) {
         throw createError("is a JoinMapper, so add it with addJoin");
       }
       try {
@@ -206,6 +233,22 @@ public final class PipelineBuilder implements Pipeline.Graph {
       } catch (IllegalArgumentException e) {
         throw createError("has the invalid job " + job.getName() + ": " + e.getMessage());
       }
+    }
+
+    private StageSettings connectLeftStage(
+        StageSettings settings, StageBuilder leftStage, JobClass jobClass) {
+      if (jobClass.isMapOnly()
+          || jobClass.hasCombiner()
+          || jobClass.hasSecondarySort()
+          || !jobClass.aggregates().isEmpty()
+          || Partitioner.class.isAssignableFrom(job)) {
+        throw createError(
+            "is a left join, so its job must be a Reducer without aggregates, combine, @GroupBy or Partitioner; use addJoin");
+      }
+      // Lets the right source of a self-join count as another input.
+      return leftStage.sources.getFirst() instanceof Input input
+          ? settings.withLeftStage(leftStage.name).withSourceInput(0, input.name())
+          : settings.withLeftStage(leftStage.name);
     }
 
     private void connectSource(StageBuilder producer, @Nullable DataType inputType) {

@@ -1,5 +1,6 @@
 package dev.millrace.runtime.javajob;
 
+import dev.millrace.api.Partitioner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -99,6 +100,26 @@ class PipelineTest {
             "a\t[\"count 1\"]", "b\t[\"count 2\",\"price\\t0.50\"]", "c\t[\"price\\t1.00\"]");
     assertThat(results.get("sides").getRows()).containsExactly("a\t1", "b\t2", "c\t1");
     assertThat(results.get("sides").counters()).containsEntry("records", 5L);
+  }
+
+  static class LeftJoining implements Pipeline {
+    @Override
+    public void define(Graph graph) {
+      Stage counts = graph.addStage("counts", WordCount.class, graph.getInput());
+      graph.addLeftJoin("joined", Join.class, counts, graph.getInput("prices")).publish();
+    }
+  }
+
+  @Test
+  void leftJoinReducesOnlyTheLeftKeys() {
+    JobTester tester =
+        JobTester.forPipeline(LeftJoining.class)
+            .addNamedInputFile("prices", "prices.csv", "word,amount\nc,1\nb,0.50\n0,2\n");
+
+    assertThat(tester.addLines("b", "a", "b").runPipeline().get("joined").getRows())
+        .containsExactly("a\t[\"count 1\"]", "b\t[\"count 2\",\"price\\t0.50\"]");
+    assertThatThrownBy(tester.setReducerCount(0)::runPipeline)
+        .hasMessageContaining("needs at least 1 reducer");
   }
 
   @Test
@@ -231,6 +252,21 @@ class PipelineTest {
     }
   }
 
+  static class PartitionedJoin extends Join implements Partitioner<Text> {
+    @Override
+    public int getPartition(Text key, int partitionCount) {
+      return 0;
+    }
+  }
+
+  static class PartitionedLeftJoin implements Pipeline {
+    @Override
+    public void define(Graph graph) {
+      Stage counts = graph.addStage("counts", WordCount.class, graph.getInput());
+      graph.addLeftJoin("joined", PartitionedJoin.class, counts, graph.getInput()).publish();
+    }
+  }
+
   @Test
   void refusesInvalidGraphsBeforeAnythingRuns() {
     Map.of(
@@ -238,6 +274,7 @@ class PipelineTest {
             Unused.class, "no stage uses the result of stage counts",
             EscapingName.class, "the stage name \"../counts\" must start with",
             RepeatedName.class, "two stages have the name Counts",
+            PartitionedLeftJoin.class, "stage joined is a left join, so its job must be",
             Cyclic.class, "which must be added before it")
         .forEach(
             (type, message) ->

@@ -1,5 +1,7 @@
 package dev.millrace.runtime.javajob;
 
+import dev.millrace.table.pipeline.KeyCheckPartition;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.api.Emitter;
@@ -115,6 +117,21 @@ class StageSizingTest {
                   .map(PipelineGraph.Stage::name))
           .containsExactly("free", "set-up", "field", "finish");
     }
+  }
+
+  @Test
+  void filterFitsTheTaskMemoryAndHidesNoKeyFromItsCheck() {
+    assertThat(planFilter(Map.of(), 0, 0)).isEqualTo(1);
+    assertThat(planFilter(Map.of(), 5_000_000, 0)).isEqualTo(1_000_000);
+    assertThat(planFilter(Map.of(), 5_000_000, 64 << 20)).isEqualTo((4 << 20) / Long.BYTES);
+    assertThat(planFilter(Map.of(), 1_000_000_000, 1L << 40)).isZero();
+    assertThat(planFilter(Map.of(KeyCheckPartition.SETTING, "true"), 100, 0)).isZero();
+  }
+
+  private static int planFilter(Map<String, String> settings, long recordCount, long memoryBytes) {
+    Map<String, String> planned = new HashMap<>(settings);
+    StageSizing.putFilterSize(planned, recordCount, memoryBytes);
+    return StageSizing.getFilterWordCount(planned);
   }
 
   private static boolean hasLargerSplits(Map<String, String> settings) {

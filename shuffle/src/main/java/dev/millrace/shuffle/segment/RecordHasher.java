@@ -16,6 +16,11 @@ public final class RecordHasher {
   private long checksum;
   private long digest;
 
+  /** Returns a hash of a key in a padded array, all of whose bits are uniform. */
+  public static long hashKey(byte[] key, int offset, int length) {
+    return mixBits(ContentHash.hashBytes(key, offset, length));
+  }
+
   /** Sets the partition and key of the values that follow. */
   public void setKey(int partition, byte[] key, int offset, int length) {
     keyHash = (ContentHash.hashBytes(key, offset, length) + partition) * MULTIPLIER;

@@ -38,6 +38,9 @@ public final class StageLayout {
    */
   public static final String INDEX_PREFIX = "index-";
 
+  /** The setting of a left join that names the stage which has mapped its left source. */
+  public static final String LEFT_STAGE = "stage.left-stage";
+
   private static final String LEFT_SPLIT_COUNT = "stage.left-split-count";
   private static final String LOOKUP_PREFIX = "stage.lookup-files.";
 

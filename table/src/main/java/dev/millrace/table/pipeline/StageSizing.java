@@ -8,8 +8,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The default task counts around an unpublished result whose only consumer has aggregates. A
- * sequential run applies only {@link #deriveReducerCount}, and so checks that no output depends on
+ * The default task counts around an unpublished result whose only consumer has aggregates, and
+ * the size of a join's filter. A sequential run applies only {@link #deriveReducerCount}, and so checks that no output depends on
  * the others. See {@code journal/decisions/stage-sizing.md}.
  */
 public final class StageSizing {
@@ -29,7 +29,37 @@ public final class StageSizing {
   /** The slot count of most workers is a multiple of this. */
   private static final int SLOT_MULTIPLE = 4;
 
+  private static final String FILTER_WORD_COUNT = PREFIX + "filter-word-count";
+  private static final int FILTER_KEYS_PER_WORD = 5;
+
+  /** A fuller filter would pass more than half of all keys. */
+  private static final int MAX_FILTER_KEYS_PER_WORD = 28;
+
+  /** A filter takes at most a sixteenth of a task's memory, and of this. */
+  private static final long MAX_FILTER_TASK_BYTES = 1L << 30;
+
   private StageSizing() {}
+
+  /**
+   * Plans the Bloom filter of a left join, unless it would hide keys from their check.
+   *
+   * @param taskMemoryBytes 0 for the workers' default
+   */
+  public static void putFilterSize(
+      Map<String, String> settings, long leftRecordCount, long taskMemoryBytes) {
+    long heapBytes = taskMemoryBytes == 0 ? MAX_FILTER_TASK_BYTES : taskMemoryBytes;
+    long maxWordCount = Math.min(heapBytes, MAX_FILTER_TASK_BYTES) / 16 / Long.BYTES;
+    if (leftRecordCount <= maxWordCount * MAX_FILTER_KEYS_PER_WORD
+        && !KeyCheckPartition.isEnabled(settings)) {
+      long wordCount = Math.clamp(leftRecordCount / FILTER_KEYS_PER_WORD, 1, maxWordCount);
+      settings.put(FILTER_WORD_COUNT, Long.toString(wordCount));
+    }
+  }
+
+  /** Returns the length of a left join's Bloom filter in longs, or 0 if it has none. */
+  public static int getFilterWordCount(Map<String, String> settings) {
+    return Integer.parseInt(settings.getOrDefault(FILTER_WORD_COUNT, "0"));
+  }
 
   /**
    * Returns the settings of {@code stage}, without these if the options expose splits: a skipped
