@@ -105,7 +105,7 @@ class LeftJoinIT {
       String region = number % 3 == 0 ? "" : Integer.toString(number % 7);
       int amount = random.nextInt(50);
       lines.add(id + "," + region + "," + amount);
-      String key = (region.isEmpty() ? "\\N" : region) + "\t" + id;
+      String key = region + "\t" + id;
       if (side.equals("L") || expected.containsKey(key)) {
         expected.merge(key, amount == 0 ? "|" : "|" + side + amount, String::concat);
       }

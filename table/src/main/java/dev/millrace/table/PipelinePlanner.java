@@ -122,11 +122,13 @@ public record PipelinePlanner(TableScan scan, JobRequest request, PipelineGraph 
     for (String name : stage.lookups()) {
       FinishedStage table = pipeline.getFinishedStages(pipeline.getStageNamesList().indexOf(name));
       StageLayout.putLookup(settings, name, locateResult(table));
+      if (name.equals(settings.get(StageLayout.LEFT_STAGE))) {
+        StageSizing.putFilterSize(settings, table.getResultRecords(), request.getTaskMemoryBytes());
+      }
     }
     stage.sources().stream()
         .filter(source -> !graph.isRead(source, index + 1))
         .forEach(source -> pipeline.removeSources(source.toString()));
-    derivedReducerCount = StageSizing.roundReducerCount(settings, derivedReducerCount);
     return plan.addAllStorageHosts(hostIndexes.keySet())
         .setReducerCount(
             KeyCheckPartition.countPartitions(

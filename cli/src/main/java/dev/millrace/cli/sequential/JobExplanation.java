@@ -135,15 +135,12 @@ public record JobExplanation(List<Stage> stages) {
       reducerCount = Math.max(reducerCount, tasks.reducerCount());
     }
     Optional<PipelineGraph> graph = PipelineGraph.fromSettings(job.settings.values());
-    if (graph.isPresent()) {
-      reducerCount =
-          StageSizing.roundReducerCount(
-              StageSizing.selectSettings(
-                  graph.get(),
-                  stage,
-                  job.definition.reducerCount(),
-                  job.definition.maxBadRecords()),
-              reducerCount);
+    if (graph.isPresent()
+        && StageSizing.hasFreeReducerCount(
+            StageSizing.selectSettings(
+                graph.get(), stage, job.definition.reducerCount(), job.definition.maxBadRecords()),
+            reducerCount)) {
+      reducerCount = -1; // The cluster chooses.
     }
     boolean isKnown = readStages.isEmpty();
     readStages.addAll(stage.lookups());

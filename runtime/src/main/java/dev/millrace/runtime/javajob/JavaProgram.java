@@ -1,6 +1,5 @@
 package dev.millrace.runtime.javajob;
 
-import org.jspecify.annotations.Nullable;
 import dev.millrace.api.JobContext.Phase;
 import dev.millrace.api.Partitioner;
 import dev.millrace.format.encoding.ColumnFormatter;
@@ -21,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A Java job with its parameters and side files. */
 final class JavaProgram implements JobProgram {
@@ -52,7 +52,8 @@ final class JavaProgram implements JobProgram {
       throw new TaskFailure(TaskFailure.Kind.INVALID_JOB, "A left join needs at least 1 reducer");
     } else if (context.getStage().isRightSource(context.getTaskIndex())) {
       keyFilter = KeyFilter.loadFilter(context);
-      mapSplit(context, input, LeftJoin.wrapRightSink(context, keyFilter, output));
+      LeftJoin.filterRightRecords(
+          context, keyFilter, sink -> mapSplit(context, input, sink), output);
     } else {
       LeftJoin.copyLeftRecords(context, input, output);
     }

@@ -1,5 +1,6 @@
 package dev.millrace.runtime.javajob;
 
+import dev.millrace.format.record.Loops;
 import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.TaskContext;
 import dev.millrace.format.stage.ResultReader;
@@ -49,15 +50,24 @@ final class KeyFilter {
     return filter;
   }
 
-  /** Returns for each record whether the left source may have its key. */
-  boolean[] matchKeys(RecordBatch batch) {
+  /** Returns for each record the bits of its key that are not set: none for a left key. */
+  long[] findMissingBits(RecordBatch batch) {
     long[] hashes = hashKeys(batch.getBytes(), batch.getOffsets(), batch.getRecordCount());
-    boolean[] matches = new boolean[hashes.length];
-    // This loop is short, so that its cache misses overlap.
+    long[] bits = loadWords(hashes, words);
     for (int index = 0; index < hashes.length; index++) {
-      matches[index] = (getMask(hashes[index]) & ~words[getWordIndex(hashes[index], words)]) == 0;
+      bits[index] = getMask(hashes[index]) & ~bits[index];
     }
-    return matches;
+    return bits;
+  }
+
+  /** The loop is short, so that many of its cache misses overlap. */
+  private static long[] loadWords(long[] hashes, long[] words) {
+    Loops.hoistNullCheck(words);
+    long[] loaded = new long[hashes.length];
+    for (int index = 0; index < hashes.length; index++) {
+      loaded[index] = words[getWordIndex(hashes[index], words)];
+    }
+    return loaded;
   }
 
   private static synchronized KeyFilter getInstance(StageLayout.Result result) {

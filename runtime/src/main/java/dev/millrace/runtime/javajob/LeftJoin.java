@@ -8,6 +8,7 @@ import dev.millrace.format.record.ResultBlock;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.format.record.TaskContext;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,19 +35,23 @@ final class LeftJoin {
     batch.flushTo(sink);
   }
 
-  /** Returns a sink for what {@code mapRight} emits. */
-  static RecordSink wrapRightSink(
-      TaskContext context, @Nullable KeyFilter filter, RecordSink sink) {
+  /** Passes on what {@code mapper} emits into the sink that it is given. */
+  static void filterRightRecords(
+      TaskContext context,
+      @Nullable KeyFilter filter,
+      Consumer<RecordSink> mapper,
+      RecordSink sink) {
     var batch = new RecordBatch(context.getPartitionCount(), 0);
-    return emitted -> {
-      boolean[] matches = filter == null ? null : filter.matchKeys(emitted);
-      for (int index = 0; index < emitted.getRecordCount(); index++) {
-        if (matches == null || matches[index]) {
-          addRecord(emitted.getBytes(), emitted.getOffsets(), index, RIGHT_TAG, batch, sink);
-        }
-      }
-      batch.flushTo(sink);
-    };
+    mapper.accept(
+        emitted -> {
+          long[] missingBits = filter == null ? null : filter.findMissingBits(emitted);
+          for (int index = 0; index < emitted.getRecordCount(); index++) {
+            if (missingBits == null || missingBits[index] == 0) {
+              addRecord(emitted.getBytes(), emitted.getOffsets(), index, RIGHT_TAG, batch, sink);
+            }
+          }
+        });
+    batch.flushTo(sink);
   }
 
   private static void addRecord(

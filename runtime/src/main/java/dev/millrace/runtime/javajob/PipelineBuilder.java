@@ -1,9 +1,9 @@
 package dev.millrace.runtime.javajob;
 
-import dev.millrace.api.Partitioner;
 import dev.millrace.api.JoinMapper;
 import dev.millrace.api.KeyValue;
 import dev.millrace.api.Mapper;
+import dev.millrace.api.Partitioner;
 import dev.millrace.api.Pipeline;
 import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.record.JobSettings;

@@ -1,6 +1,5 @@
 package dev.millrace.runtime.javajob;
 
-import dev.millrace.api.Partitioner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import dev.millrace.api.Lookup;
 import dev.millrace.api.MapOnlyJob;
 import dev.millrace.api.Mapper;
 import dev.millrace.api.Output;
+import dev.millrace.api.Partitioner;
 import dev.millrace.api.Pipeline;
 import dev.millrace.api.Reducer;
 import dev.millrace.api.SumJob;

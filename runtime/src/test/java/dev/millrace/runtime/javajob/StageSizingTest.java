@@ -1,7 +1,5 @@
 package dev.millrace.runtime.javajob;
 
-import dev.millrace.table.pipeline.KeyCheckPartition;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.api.Emitter;
@@ -12,10 +10,13 @@ import dev.millrace.api.Output;
 import dev.millrace.api.Pipeline;
 import dev.millrace.api.Reducer;
 import dev.millrace.api.Sum;
+import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.table.pipeline.KeyCheckPartition;
 import dev.millrace.table.pipeline.PipelineGraph;
 import dev.millrace.table.pipeline.StageSizing;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -94,15 +95,14 @@ class StageSizingTest {
   void onlyUnobservableCountsChange() {
     assertThat(listStages(true, null, 0, StageSizingTest::hasLargerSplits))
         .containsExactly("free", "set-up");
-    assertThat(
-            listStages(true, null, 0, settings -> StageSizing.roundReducerCount(settings, 6) == 8))
+    assertThat(listStages(true, null, 0, settings -> fitCount(settings, 6, 4) == 8))
         .containsExactly("free");
   }
 
   @Test
   void staticStateBadRecordsAndMapOnlyRunsKeepTheDefaults() {
     Predicate<Map<String, String>> isChanged =
-        settings -> hasLargerSplits(settings) || StageSizing.roundReducerCount(settings, 6) != 6;
+        settings -> hasLargerSplits(settings) || fitCount(settings, 6, 4) != 6;
     assertThat(listStages(false, null, 0, isChanged)).isEmpty();
     assertThat(listStages(true, null, 1, isChanged)).isEmpty();
     assertThat(listStages(true, 0, 0, isChanged)).isEmpty();
@@ -126,6 +126,23 @@ class StageSizingTest {
     assertThat(planFilter(Map.of(), 5_000_000, 64 << 20)).isEqualTo((4 << 20) / Long.BYTES);
     assertThat(planFilter(Map.of(), 1_000_000_000, 1L << 40)).isZero();
     assertThat(planFilter(Map.of(KeyCheckPartition.SETTING, "true"), 100, 0)).isZero();
+  }
+
+  @Test
+  void freeReducerCountFillsTheSlotsWithinLimits() {
+    Map<String, String> settings = Map.of(StageSizing.HAS_FREE_PARTITIONS, "true");
+    assertThat(fitCount(settings, 11, 16)).isEqualTo(16);
+    assertThat(fitCount(settings, 11, 400)).isEqualTo(44);
+    assertThat(fitCount(settings, 11, 0)).isEqualTo(11);
+    assertThat(fitCount(settings, 1, 16)).isEqualTo(1);
+    assertThat(fitCount(settings, 1_500, 1_400)).isEqualTo(1_500);
+    assertThat(listStages(true, 6, 0, stage -> fitCount(stage, 6, 4) != 6)).isEmpty();
+  }
+
+  private static int fitCount(Map<String, String> settings, int count, int slotCount) {
+    JobPlan.Builder plan = JobPlan.newBuilder().setReducerCount(count);
+    plan.getPipelineBuilder().putAllStageSettings(settings);
+    return StageSizing.fitToSlots(plan.build(), slotCount, 100_000).getReducerCount();
   }
 
   private static int planFilter(Map<String, String> settings, long recordCount, long memoryBytes) {

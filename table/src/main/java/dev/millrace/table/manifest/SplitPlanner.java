@@ -17,7 +17,7 @@ public final class SplitPlanner {
   public static final long MIN_DEFAULT_SPLIT_BYTES = 4L << 20;
   public static final long HDFS_BLOCK_BYTES = 128L << 20;
   private static final int PREFERRED_SPLIT_COUNT = 64;
-  private static final int MAX_DEFAULT_REDUCER_COUNT = 2_000;
+  public static final int MAX_DEFAULT_REDUCER_COUNT = 2_000;
   private static final int MAX_FILES_PER_SPLIT = 500;
 
   /** Opening and verifying a file takes about as long as mapping this many bytes. */

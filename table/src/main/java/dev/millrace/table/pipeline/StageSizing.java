@@ -1,5 +1,6 @@
 package dev.millrace.table.pipeline;
 
+import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.storage.InputFile;
 import dev.millrace.table.manifest.SplitPlanner;
 import java.util.List;
@@ -8,9 +9,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The default task counts around an unpublished result whose only consumer has aggregates, and
- * the size of a join's filter. A sequential run applies only {@link #deriveReducerCount}, and so checks that no output depends on
- * the others. See {@code journal/decisions/stage-sizing.md}.
+ * The default task counts around an unpublished result whose only consumer has aggregates, and the
+ * size of a join's filter. A sequential run applies only {@link #deriveReducerCount}, and so checks
+ * that no output depends on the others. See {@code journal/decisions/stage-sizing.md}.
  */
 public final class StageSizing {
   public static final String PREFIX = "stage.sizing.";
@@ -26,8 +27,10 @@ public final class StageSizing {
 
   private static final double RECORD_BYTES = 10;
 
-  /** The slot count of most workers is a multiple of this. */
-  private static final int SLOT_MULTIPLE = 4;
+  /**
+   * Idle slots raise a reducer count by at most this factor, as each reducer adds partial totals.
+   */
+  private static final int MAX_REDUCER_FACTOR = 4;
 
   private static final String FILTER_WORD_COUNT = PREFIX + "filter-word-count";
   private static final int FILTER_KEYS_PER_WORD = 5;
@@ -81,6 +84,9 @@ public final class StageSizing {
                         && other.chooseReducerCount(requestedReducerCount, 1) == 0)) {
       settings.keySet().removeIf(key -> key.startsWith(PREFIX));
     }
+    if (stage.chooseReducerCount(requestedReducerCount, -1) >= 0) {
+      settings.remove(HAS_FREE_PARTITIONS);
+    }
     return settings;
   }
 
@@ -101,10 +107,19 @@ public final class StageSizing {
         : defaultBytes;
   }
 
-  /** Rounds a default reducer count up so that it fills slots, if no result depends on it. */
-  public static int roundReducerCount(Map<String, String> settings, int count) {
-    return count > 1 && Boolean.parseBoolean(settings.get(HAS_FREE_PARTITIONS))
-        ? Math.ceilDiv(count, SLOT_MULTIPLE) * SLOT_MULTIPLE
-        : count;
+  /** Returns whether {@link #fitToSlots} may change the {@code count} of a stage's reducers. */
+  public static boolean hasFreeReducerCount(Map<String, String> settings, int count) {
+    return count > 1 && Boolean.parseBoolean(settings.get(HAS_FREE_PARTITIONS));
+  }
+
+  /** Raises a reducer count on which no result depends, so that its last wave fills the slots. */
+  public static JobPlan fitToSlots(JobPlan plan, int slotCount, int maxReducerCount) {
+    int count = plan.getReducerCount();
+    if (slotCount == 0 || !hasFreeReducerCount(plan.getPipeline().getStageSettingsMap(), count)) {
+      return plan;
+    }
+    int fitted = Math.min(Math.ceilDiv(count, slotCount) * slotCount, MAX_REDUCER_FACTOR * count);
+    int limit = Math.min(maxReducerCount, SplitPlanner.MAX_DEFAULT_REDUCER_COUNT);
+    return fitted > limit ? plan : plan.toBuilder().setReducerCount(fitted).build();
   }
 }

@@ -18,6 +18,7 @@ import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.RerunState;
 import dev.millrace.protocol.message.JobKey;
+import dev.millrace.table.pipeline.StageSizing;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -128,7 +129,10 @@ public final class JobRegistry implements JobDriver.EndListener {
     }
     outbox.appendRecord(
         LogRecord.newBuilder()
-            .setJobSubmitted(submission.toBuilder().setIsIsolated(config.isolatesUsers())));
+            .setJobSubmitted(
+                submission.toBuilder()
+                    .setPlan(fitToSlots(submission.getPlan()))
+                    .setIsIsolated(config.isolatesUsers())));
     JobLedger ledger = requireNonNull(state.findActiveJob(submission.getRequest().getJobId()));
     outbox.runWhenDurable(
         () -> {
@@ -314,6 +318,10 @@ public final class JobRegistry implements JobDriver.EndListener {
     runForJob(key, () -> next.startJob(true));
   }
 
+  private JobPlan fitToSlots(JobPlan plan) {
+    return StageSizing.fitToSlots(plan, scheduler.getHealthySlotCount(), config.maxReducerCount());
+  }
+
   JobKey generateKey() {
     return JobKey.newBuilder().setHigh(random.nextLong()).setLow(random.nextLong()).build();
   }
@@ -323,7 +331,7 @@ public final class JobRegistry implements JobDriver.EndListener {
     random.nextBytes(shuffleSecret);
     return previous.getSubmission().toBuilder()
         .setJob(key)
-        .setPlan(plan)
+        .setPlan(fitToSlots(plan))
         .setShuffleSecret(ByteString.copyFrom(shuffleSecret))
         .clearCommitRound();
   }

@@ -266,6 +266,10 @@ public final class Scheduler {
     return findJob(key).map(job -> job.getTimeline().listAttempts()).orElse(List.of());
   }
 
+  public int getHealthySlotCount() {
+    return cluster.getHealthySlotCount();
+  }
+
   public List<WorkerView> listWorkers() {
     return membership.listWorkers();
   }
