@@ -9,6 +9,7 @@ import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -69,7 +70,21 @@ final class SimulatedStorage implements FileSystem {
 
   @Override
   public StorageOutput createFile(StoragePath file) {
-    throw new UnsupportedOperationException("The log and the commit write no streams");
+    var content = new ByteArrayOutputStream();
+    return new StorageOutput() {
+      @Override
+      public void write(byte[] bytes, int offset, int length) {
+        content.write(bytes, offset, length);
+      }
+
+      @Override
+      public void finish() throws StorageException {
+        publishFile(file, content.toByteArray());
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   @Override

@@ -257,7 +257,7 @@ public record DirectoryCommitter(
         "",
         () -> {
           new OutputPublisher(storage, plan, round, "")
-              .restoreBadRecords(StoragePath.parse(targetUri), umask);
+              .restoreBadRecords(StoragePath.parse(targetUri), umask, random.nextLong());
           return new StorageResult.Done();
         });
   }

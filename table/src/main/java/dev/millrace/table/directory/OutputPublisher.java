@@ -1,14 +1,18 @@
 package dev.millrace.table.directory;
 
 import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.FileSystem;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StorageOverflowException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.table.StorageResult;
 import dev.millrace.table.commit.OutputCommit;
 import dev.millrace.table.directory.StagingDirectory.Round;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.Map;
 import java.util.Optional;
 
@@ -46,22 +50,44 @@ record OutputPublisher(FileSystem storage, JobPlan plan, int roundNumber, String
     return state;
   }
 
-  void restoreBadRecords(StoragePath target, int umask) throws StorageException {
+  /** Copies the files, because a successor assembles the round again until the job has ended. */
+  void restoreBadRecords(StoragePath target, int umask, long nonce) throws StorageException {
     if (!storage.exists(target)) {
       var staging = new StagingDirectory(storage, plan);
       Round round = staging.getRound(roundNumber);
-      // Only a later round takes files from this one, and it does not look under the new name.
-      StoragePath source = round.directory().resolve("restored-bad-records");
-      if (!storage.exists(source)) {
-        storage.publishIfAbsent(round.getBadRecords(), source);
-      }
+      StoragePath source =
+          round.directory().resolve("restored-bad-records-" + Long.toHexString(nonce));
+      copyDirectory(round.getBadRecords(), source);
       if (staging.hasRoundAfter(roundNumber)) {
         throw new StorageException("A commit round after " + roundNumber + " has started");
       }
       createCommit(round).restrictToOutput(source, umask);
-      storage.publishIfAbsent(source, target);
+      try {
+        storage.publishIfAbsent(source, target);
+      } catch (PathExistsException _) {
+        // A deposed leader has restored the same records.
+      }
     }
     storage.syncDirectory(target.getParent());
+  }
+
+  private void copyDirectory(StoragePath source, StoragePath target) throws StorageException {
+    storage.createDirectory(target);
+    for (FileStatus entry : storage.listDirectory(source)) {
+      StoragePath copy = target.resolve(entry.path().getName());
+      if (entry.isDirectory()) {
+        copyDirectory(entry.path(), copy);
+      } else {
+        try (InputStream input = storage.openFile(entry.path(), 0);
+            StorageOutput output = storage.createFile(copy)) {
+          input.transferTo(output);
+          output.finish();
+        } catch (IOException e) {
+          throw StorageException.wrap(copy, e);
+        }
+      }
+    }
+    storage.syncDirectory(target);
   }
 
   StorageResult tombstoneOutput() throws StorageException {
