@@ -100,9 +100,10 @@
 | Decision | Outcome |
 |---|---|
 | [Fair shares](decisions/fair-shares.md) | One small job of each user goes first. Beside a higher priority, small jobs get a tenth of the slots |
-| [Preemption](decisions/preemption.md) | A scheduling pass never preempts what it has started, and one limit covers all reruns that preempt reducers |
+| [Preemption](decisions/preemption.md) | A scheduling pass never preempts what it has started |
 | [Shared scans](decisions/shared-scans.md) | Other jobs' maps of a split run next on the host that has just read it |
-| [When reducers start](decisions/reducer-start.md) | They start as soon as no map is left to assign |
+| [When reducers start](decisions/reducer-start.md) | Early reducers against late ones, before they lent their slots |
+| [Slot lending](decisions/slot-lending.md) | Maps run in the slots of their job's fetching reducers, so reducers start early and survive reruns |
 | [A short last wave](decisions/last-wave.md) | A disk-bound job that runs alone starts its short wave of maps first. This was measured only in the model |
 | [Backup attempts](decisions/backups.md) | Backups depend on the cause and the time left, not on the stage's progress. [The host estimator](decisions/host-estimator.md) replaced its rules for slow workers |
 | [Overload](decisions/overload.md) | Thresholds grow with the load, and reactions are bounded. [Extra work](decisions/extra-work.md) replaced its budget for speculation |

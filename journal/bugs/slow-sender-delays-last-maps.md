@@ -1,6 +1,6 @@
 # A slow sender delays the last maps
 
-Open, and seen only in the model. One host's outbound link turns ten times slower in a disk-bound rollup with four blocks a split. The limit is 22.6 s.
+Fixed by [starting reducers before the last maps](../decisions/slot-lending.md), which shortens the job by more than the delay; the delay itself remains. Seen only in the model. One host's outbound link turns ten times slower in a disk-bound rollup with four blocks a split. The limit is 22.6 s.
 
 | Seeds 101 to 108 | Seconds |
 |---|---|

@@ -154,4 +154,4 @@ it would fetch its 19 MB again in a fraction of a map's time. Model seconds, wit
 Killed workers, and either fault with replicas, gave the same times under both rules. Comparing the fetch at 1 Gbit/s with a map's duration failed `PreemptionTest`, with 668 members
 against 224: the rule also applied to its full shuffle on saturated disks. This has not run on machines.
 
-Running maps beside waiting reducers would avoid the preemptions. It was not built: a waiting reducer keeps its thread's buffers, and an unshared executor would need a second heap.
+[Lending slots](slot-lending.md) has since replaced all preemption of a job's own reducers.

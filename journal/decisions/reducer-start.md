@@ -31,4 +31,4 @@ The cost is slots that wait. They are capped at 90% of the cluster, and yield to
 
 On 498 machines a heavy partition has 330 MB, which its link needs over 3 s for. A prototype gave it a map's slot once the queued maps would start sooner than it could be fetched,
 on up to a tenth of the slots. In the model (50 workers of two slots, 1,000 x 200 tasks, three such partitions, 12 seeds) the job took 15.0 s on average and 16.9 s at worst, against 17.2 and 18.7 s.
-It is not part of the scheduler, and has not run with real processes.
+It was not added: [lending slots](slot-lending.md) starts all reducers early, and replaces the cap of 90% and the displacement.

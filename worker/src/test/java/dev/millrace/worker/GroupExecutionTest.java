@@ -62,6 +62,30 @@ final class GroupExecutionTest {
   }
 
   @Test
+  void mapsRunInTheSlotOfAFetchingGroupWhichReducesOnlyAfterThem() throws Exception {
+    startGroup("plain");
+    worker.coordinator.waitForPhase(members.getFirst(), AttemptPhase.FETCHING);
+    AttemptId rerun = Fixtures.createAttempt(job, TaskKind.MAP, 0, 1);
+    assertThat(worker.coordinator.takeEnd(worker.startMap(rerun, "a")).hasResult()).isTrue();
+    AttemptId sleeping = worker.startMap(rerun.toBuilder().setNumber(2).build(), "sleep");
+    worker.coordinator.waitForPhase(sleeping, AttemptPhase.MAPPING, AttemptPhase.FINISHING);
+
+    publishLocation(0);
+    for (int count = 0; count < 3; count++) {
+      worker.coordinator.takeMessage(
+          message ->
+              message.getHeartbeat().getAttemptsList().stream()
+                  .anyMatch(
+                      progress ->
+                          progress.getPhase() == AttemptPhase.FETCHING
+                              && progress.getFetchedMapCount() == 1));
+    }
+    worker.cancelAttempt(sleeping);
+
+    assertThat(takeOutcomes()).containsOnly("result");
+  }
+
+  @Test
   void interruptOfTheCurrentMemberDoesNotReachTheNext() throws Exception {
     startGroup("sleep");
     publishLocation(0);

@@ -83,7 +83,6 @@ class DiskBoundTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "slow-sender-delays-last-maps", message = "a slow sender")
   void aSlowSenderKeepsTheRollupWithinAQuarterOfItsDiskLimit() {
     for (int seed = 101; seed <= 103; seed++) {
       var slowed = new DiskBoundCluster(seed);

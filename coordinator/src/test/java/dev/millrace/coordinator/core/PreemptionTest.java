@@ -8,11 +8,9 @@ import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.model.ModelWorker;
 import dev.millrace.coordinator.core.view.AttemptReason;
-import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.protocol.message.TaskKind;
-import dev.millrace.protocol.message.VerifyMode;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.Test;
@@ -39,7 +37,7 @@ class PreemptionTest {
   }
 
   @Test
-  void rerunsAfterSuccessiveWorkerLossesDiscardOnlyTheYoungestQuarterOfTheGroups() {
+  void rerunsAfterSuccessiveWorkerLossesDiscardNoFetchedData() {
     DiskBoundCluster model = new DiskBoundCluster(1);
     ModelCluster cluster = model.cluster;
     ModelJob job = model.createSaturatingShuffle("job", 1_600, 640);
@@ -56,16 +54,11 @@ class PreemptionTest {
     JobStatus status = cluster.awaitCommit(job);
 
     assertThat(status.attempts().reruns()).isGreaterThan(160);
-    assertThat(
-            cluster.getTimeline(job).stream()
-                .filter(attempt -> attempt.state() == AttemptState.PREEMPTED)
-                .count())
-        // Each later loss can also take the slots of four running reruns.
-        .isBetween(1L, (20L + 2 * 4) * 8);
+    assertThat(status.attempts().preempted()).isZero();
   }
 
   @Test
-  void rerunsTakeEverySlotFromTheReducersOfASmallShuffle() {
+  void rerunsBorrowEverySlotFromTheReducers() {
     ModelCluster cluster = ModelCluster.withWorkers(16);
     ModelJob job = new ModelJob("job", 320, 16);
     job.segmentBytes = 10_000;
@@ -82,7 +75,7 @@ class PreemptionTest {
   }
 
   @Test
-  void aRerunFindsTheOnlyReducerThatItMayDisplaceBehindManyYoungerOnes() {
+  void aRerunFindsTheOnlyReducerWhoseSlotItMayBorrowBehindManyOthers() {
     ModelCluster cluster = ModelCluster.withWorkers(200);
     ModelJob job = new ModelJob("job", 200, 200);
     job.segmentBytes = 4 << 20;
@@ -110,26 +103,24 @@ class PreemptionTest {
   }
 
   @Test
-  void rerunsSpareOlderReducersWhileTheYoungestIsOnAnUnusableWorker() {
-    ModelCluster cluster = ModelCluster.withWorkers(16);
-    ModelJob job = new ModelJob("job", 320, 17);
+  void aHigherPriorityPreemptsAMapTogetherWithTheReducerWhoseSlotItHasBorrowed() {
+    ModelCluster cluster = ModelCluster.withWorkers(4);
+    ModelJob job = new ModelJob("job", 16, 4);
     job.mapCpuMillis = 3_000;
-    job.segmentBytes = 8 << 20;
-    job.request.setVerify(VerifyMode.VERIFY_OFF);
+    job.segmentBytes = 64 << 20;
     cluster.submitJob(job);
-    cluster.runUntil(() -> cluster.startedAttempts.size() >= job.mapCount + 16);
-    cluster.runFor(10_000);
-    cluster.addWorkers(1, 1);
-    ModelWorker added = cluster.workers.getLast();
-    cluster.runUntil(() -> !added.receivedStarts.isEmpty());
-    assertThat(added.receivedStarts.getFirst().getAttempt().getKind()).isEqualTo(TaskKind.REDUCE);
-    cluster.sendRequest(new Request.DrainWorker(ModelCluster.ADMINISTRATOR, added.id, true));
-
+    cluster.runUntil(() -> cluster.getStatus(job).summary().maps().finished() == job.mapCount);
     cluster.workers.getFirst().killProcess();
-    cluster.runFor(2_500);
+    cluster.runFor(100);
+    assertThat(cluster.getStatus(job).summary().maps().running()).isEqualTo(3);
+    assertThat(cluster.getStatus(job).summary().reduces().running()).isEqualTo(3);
 
-    assertThat(cluster.getStatus(job).attempts().preempted()).isEqualTo(4);
-    cluster.awaitCommit(job);
+    ModelJob high = createLongJob("high", "carol", 8);
+    cluster.submitJob(high);
+    cluster.runFor(100);
+
+    assertThat(cluster.getStatus(high).summary().maps().running()).isEqualTo(3);
+    assertThat(cluster.getStatus(job).attempts().preempted()).isEqualTo(6);
   }
 
   @Test

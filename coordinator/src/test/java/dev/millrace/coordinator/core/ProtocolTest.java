@@ -108,7 +108,7 @@ class ProtocolTest {
     single.runFor(100);
     worker.closeConnection(); // Its next registration lists all three attempts.
 
-    assertThat(single.awaitCommit(small).attempts().preempted()).isEqualTo(1);
+    assertThat(single.awaitCommit(small).attempts().preempted()).isZero();
   }
 
   @Test

@@ -44,7 +44,7 @@ class RecoveryTest {
   }
 
   @Test
-  void lostMapsDisplaceReducersAndRerunInParallel() {
+  void lostMapsRerunInParallelBesideTheReducers() {
     startShuffle();
     victim.killProcess();
     cluster.runFor(100);
@@ -60,7 +60,7 @@ class RecoveryTest {
     victim.corruptOutput();
     cluster.runFor(500);
 
-    assertThat(cluster.getStatus(job).attempts().preempted()).isOne();
+    assertThat(cluster.getStatus(job).attempts().preempted()).isZero();
     cluster.awaitCommit(job);
   }
 

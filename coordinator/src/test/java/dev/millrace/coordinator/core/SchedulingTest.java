@@ -121,7 +121,7 @@ class SchedulingTest {
     waiting.request.setPriority(8);
     cluster.submitJob(waiting);
     ModelJob low = submitLongJob("low", "bob");
-    assertThat(cluster.getStatus(waiting).summary().reduces().running()).isEqualTo(10);
+    assertThat(cluster.getStatus(waiting).summary().reduces().running()).isEqualTo(11);
 
     cluster.runFor(16_000);
     assertThat(countRunningMaps(low)).isEqualTo(11);

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** A map, or a partition group. A group keeps the first version of each map that it fetches. */
 final class SimulatedAssignment {
@@ -37,6 +38,9 @@ final class SimulatedAssignment {
   final List<AttemptId> members;
 
   final boolean usesExtraSlot;
+
+  /** The map that runs in its slot, and keeps it from reducing. */
+  @Nullable SimulatedAssignment borrower;
 
   private final Simulation simulation;
   private final EventLoop loop;
@@ -66,10 +70,22 @@ final class SimulatedAssignment {
     job = simulation.getJob(members.getFirst().getJob());
   }
 
-  void startIfQueued() {
-    if (phase != AttemptPhase.STARTING) {
-      return;
-    }
+  boolean isQueued() {
+    return phase == AttemptPhase.STARTING;
+  }
+
+  boolean canLendTo(SimulatedAssignment other) {
+    return phase == AttemptPhase.FETCHING
+        && !isLending()
+        && other.job.equals(job)
+        && other.members.getFirst().getKind() == TaskKind.MAP;
+  }
+
+  private boolean isLending() {
+    return borrower != null && !borrower.members.isEmpty();
+  }
+
+  void start() {
     simulation.countEvent("attempts");
     if (members.getFirst().getKind() == TaskKind.MAP) {
       startComputing(AttemptPhase.MAPPING);
@@ -80,8 +96,9 @@ final class SimulatedAssignment {
   }
 
   int countSlots() {
-    return TaskSlots.countSlots(
-        job.request.getTaskMemoryBytes(), SimulatedWorker.SLOT_MEMORY_BYTES);
+    return usesExtraSlot
+        ? 0
+        : TaskSlots.countSlots(job.request.getTaskMemoryBytes(), SimulatedWorker.SLOT_MEMORY_BYTES);
   }
 
   /** If {@code id} is the current member, the next one continues the fetch or starts to reduce. */
@@ -154,7 +171,7 @@ final class SimulatedAssignment {
       }
     }
     reportFailures(failingSources);
-    if (fetchedMaps.cardinality() == job.mapCount) {
+    if (fetchedMaps.cardinality() == job.mapCount && !isLending()) {
       startComputing(AttemptPhase.REDUCING);
     } else {
       scheduleStep(loop.drawMillis(20, 400), this::fetchSegments);
@@ -196,6 +213,7 @@ final class SimulatedAssignment {
         AttemptEnded.newBuilder()
             .setAttempt(id)
             .setElapsedMillis(computeMillis)
+            .setHasSharedExecutor(true)
             .setComputeNanos(computeMillis * 1_000_000L);
     FailureCause lastingFailure = simulation.lastingFaults.findFailure(worker, id);
     try {

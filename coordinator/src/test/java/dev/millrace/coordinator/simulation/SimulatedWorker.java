@@ -322,21 +322,33 @@ final class SimulatedWorker {
     return assignmentsByAttempt.values().stream().distinct().toList();
   }
 
+  /** Gives slots in arrival order. A map that finds none borrows those of fetching reducers. */
   private void startQueuedAttempts() {
-    listAssignments().stream()
-        .filter(assignment -> assignment.usesExtraSlot)
-        .findFirst()
-        .ifPresent(SimulatedAssignment::startIfQueued);
+    List<SimulatedAssignment> assignments = listAssignments();
     int busyCount = 0;
-    for (SimulatedAssignment assignment : listAssignments()) {
-      if (assignment.usesExtraSlot) {
+    for (SimulatedAssignment assignment : assignments) {
+      if (!assignment.isQueued()
+          && assignments.stream().noneMatch(other -> assignment.equals(other.borrower))) {
+        busyCount += assignment.countSlots();
+      }
+    }
+    for (SimulatedAssignment queued : assignments) {
+      if (!queued.isQueued()) {
         continue;
       }
-      if (busyCount > 0 && busyCount + assignment.countSlots() > slotCount) {
-        return;
+      boolean isDue =
+          queued.usesExtraSlot || busyCount == 0 || busyCount + queued.countSlots() <= slotCount;
+      SimulatedAssignment lender =
+          assignments.stream().filter(other -> other.canLendTo(queued)).findFirst().orElse(null);
+      if (!isDue && lender != null) {
+        simulation.countEvent("borrowed slots");
+        lender.borrower = queued;
+      } else {
+        busyCount += queued.countSlots();
       }
-      busyCount += assignment.countSlots();
-      assignment.startIfQueued();
+      if (isDue || lender != null) {
+        queued.start();
+      }
     }
   }
 

@@ -53,6 +53,36 @@ class PartitionGroupTest {
   }
 
   @Test
+  void pausedStoreSpillsToLendMemoryAndCompletesOnlyOnceResumed() throws IOException {
+    var worker = createWorker(16 << 20);
+    ScriptedProgram program = createProgram(MAP_COUNT);
+    List<MapOutput> outputs = worker.runMaps(program);
+    try (SegmentStore segments = worker.createStore(RANGE, MAP_COUNT)) {
+      for (MapOutput output : outputs.subList(1, MAP_COUNT)) {
+        TaskFixture.deliverSegments(segments, RANGE, output.file());
+      }
+      assertThat(worker.listScratchFiles()).isEmpty();
+
+      assertThat(segments.tryPause()).isTrue();
+      segments.lendMemory();
+      TaskFixture.deliverSegments(segments, RANGE, outputs.getFirst().file());
+
+      long spilledBytes =
+          worker.listScratchFiles().stream().mapToLong(file -> file.toFile().length()).sum();
+      assertThat(segments.getAcceptedBytes() - spilledBytes + worker.memory.getLendableBytes())
+          .isLessThan(worker.memory.getRecordBudgetBytes());
+      assertThat(segments.isComplete()).isFalse();
+      segments.resume();
+      assertThat(segments.tryPause()).isFalse();
+      for (int partition = 0; partition < RANGE.count(); partition++) {
+        worker.createReduce(program, partition, segments).run();
+      }
+    }
+    assertValuesInMapOrder(program, MAP_COUNT);
+    assertThat(worker.memory.getReservedBytes()).isZero();
+  }
+
+  @Test
   void transferThatFailsInALaterPartitionLeavesNothingInTheEarlierOnes() throws IOException {
     var worker = createWorker(1 << 20);
     ScriptedProgram program = createProgram(1);

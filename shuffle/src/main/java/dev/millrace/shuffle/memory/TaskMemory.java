@@ -58,6 +58,11 @@ public final class TaskMemory {
     return budgetBytes / 4;
   }
 
+  /** Returns the budget of a map that runs beside reducers which fetch into this memory. */
+  public long getLendableBytes() {
+    return getRecordBudgetBytes() / 2;
+  }
+
   public int getPageBytes() {
     return pageBytes;
   }

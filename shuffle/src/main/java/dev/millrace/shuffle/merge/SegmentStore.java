@@ -77,6 +77,7 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
   private final BitSet acceptedMaps;
   private final Totals[] totals;
   private int acceptedMapCount;
+  private boolean isPaused;
   private int transferCount;
   private long transferStartNanos;
   private long activeNanos;
@@ -169,8 +170,35 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     }
   }
 
+  /** Returns whether all segments have been accepted and the store is not paused. */
   public synchronized boolean isComplete() {
-    return acceptedMapCount == mapCount;
+    return acceptedMapCount == mapCount && !isPaused;
+  }
+
+  /**
+   * Keeps the store incomplete until {@link #resume}, unless it is complete. Transfers continue.
+   */
+  public synchronized boolean tryPause() {
+    isPaused = !isComplete();
+    return isPaused;
+  }
+
+  public synchronized void resume() {
+    isPaused = false;
+    if (isComplete()) {
+      completion.complete(true);
+    }
+  }
+
+  /**
+   * Spills until {@link TaskMemory#getLendableBytes} are free, and keeps them free while it fills.
+   */
+  public void lendMemory() {
+    try {
+      runs.lendMemory();
+    } catch (RuntimeException | Error e) {
+      abort(e);
+    }
   }
 
   public synchronized double getAcceptedFraction() {

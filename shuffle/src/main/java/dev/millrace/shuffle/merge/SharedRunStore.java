@@ -41,6 +41,7 @@ final class SharedRunStore implements AutoCloseable {
 
   private final LinkedHashMap<Integer, RunStore> storesByPartition = new LinkedHashMap<>();
   private long reservedCursorBytes;
+  private long lentBytes;
 
   /** Once a partition has been taken, all runs have arrived and a spill would gain nothing. */
   private boolean isComplete;
@@ -120,6 +121,21 @@ final class SharedRunStore implements AutoCloseable {
             });
   }
 
+  /** Leaves {@link TaskMemory#getLendableBytes} unused until a partition is taken, by spilling. */
+  void lendMemory() {
+    updateRuns(
+        () -> {
+          if (lentBytes == 0 && !isComplete) {
+            long byteCount = memory.getLendableBytes();
+            if (!tryReserveBytes(byteCount)) {
+              memory.reserveBytes(byteCount); // Transfers in progress hold the excess.
+            }
+            lentBytes = byteCount;
+          }
+          return true;
+        });
+  }
+
   /** Decodes a run of the first partition. It yields to transfers that wait for the store. */
   boolean tryDecodeRun() {
     return !lock.hasQueuedThreads()
@@ -134,6 +150,7 @@ final class SharedRunStore implements AutoCloseable {
     lock.lock();
     try {
       isComplete = true;
+      reclaimMemory();
       return updateRuns(() -> Optional.ofNullable(storesByPartition.remove(partition)))
           .orElseThrow(SharedRunStore::createEndedFailure);
     } finally {
@@ -159,6 +176,7 @@ final class SharedRunStore implements AutoCloseable {
       }
       storesByPartition.values().forEach(RunStore::close);
       storesByPartition.clear();
+      reclaimMemory();
       updateCursorReservation();
     } finally {
       lock.unlock();
@@ -185,6 +203,11 @@ final class SharedRunStore implements AutoCloseable {
     } finally {
       lock.unlock();
     }
+  }
+
+  private void reclaimMemory() {
+    memory.releaseBytes(lentBytes);
+    lentBytes = 0;
   }
 
   private void addQueuedRuns() {

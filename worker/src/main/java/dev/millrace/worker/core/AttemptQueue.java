@@ -6,6 +6,7 @@ import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.StartAttempt;
+import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.TransferKind;
 import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.worker.disk.DiskHealth;
@@ -16,8 +17,13 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Gives slots to groups of attempts in arrival order, within the memory of the worker's slots. */
+/**
+ * Gives slots to groups of attempts in arrival order, within the memory of the worker's slots. A
+ * map that finds none borrows one from reducers of its job that are fetching.
+ */
 final class AttemptQueue implements Slot.Listener {
   private final int slotCount;
   private final EventTime time;
@@ -59,11 +65,9 @@ final class AttemptQueue implements Slot.Listener {
 
   /** Lists the groups in the order in which they get slots, as a registration must. */
   List<LocalGroup> listGroupsInSlotOrder() {
-    List<LocalGroup> groups = listGroups();
-    groups.sort(
-        Comparator.<LocalGroup, Boolean>comparing(queuedGroups::contains)
-            .thenComparing(group -> group.start.getUsesExtraSlot()));
-    return groups;
+    Stream<Slot> ordered =
+        slots.stream().sorted(Comparator.comparing(slot -> !slot.takesCapacity()));
+    return Stream.concat(ordered.map(slot -> slot.group), queuedGroups.stream()).toList();
   }
 
   void startAttempt(LocalJob job, StartAttempt start) {
@@ -185,6 +189,15 @@ final class AttemptQueue implements Slot.Listener {
   @Override
   public void onSlotFreed(Slot slot) {
     slots.remove(slot);
+    endLoan(slot);
+    if (slot.loan.borrower != null) {
+      endLoan(slot.loan.borrower);
+    }
+  }
+
+  @Override
+  public void onLoanAnswered() {
+    assignGroups();
   }
 
   @Override
@@ -212,33 +225,84 @@ final class AttemptQueue implements Slot.Listener {
   }
 
   private void assignGroups() {
+    for (Slot slot : slots) {
+      if (slot.isSlowToStop()) {
+        endLoan(slot);
+      }
+    }
     while (!queuedGroups.isEmpty() && hasRoomFor(queuedGroups.element())) {
-      var slot = new Slot(queuedGroups.remove(), time, pool, link, this);
-      slots.add(slot);
-      slot.runAttemptIfReady();
-      pool.restoreSpares();
+      startGroup(queuedGroups.element(), null);
+    }
+    List<Slot> lenders = new ArrayList<>(slots);
+    for (LocalGroup group : List.copyOf(queuedGroups)) {
+      if (group.getId().getKind() == TaskKind.MAP
+          && queuedGroups.contains(group)
+          && hasRoomForThread()) {
+        borrowSlot(group, lenders);
+      }
+    }
+    slots.forEach(slot -> slot.loan.returnSlotIfUnused(slot.getThread()));
+  }
+
+  /** Removes one of {@code lenders}, and starts {@code map} in its slot once that has been lent. */
+  private void borrowSlot(LocalGroup map, List<Slot> lenders) {
+    Slot lender =
+        lenders.stream()
+            .filter(slot -> slot.group.job.equals(map.job) && !slot.group.isCancelled())
+            .filter(slot -> slot.loan.borrower == null)
+            .filter(slot -> slot.loan.getState() != SlotLoan.State.UNAVAILABLE)
+            .max(Comparator.comparing(slot -> slot.loan.getState()))
+            .orElse(null);
+    if (lender == null) {
+      return;
+    }
+    lenders.remove(lender);
+    if (lender.loan.getState() == SlotLoan.State.AVAILABLE) {
+      lender.loan.requestSlot(lender.getThread());
+    }
+    if (lender.loan.getState() == SlotLoan.State.LENT) {
+      startGroup(map, lender);
+    }
+  }
+
+  private void startGroup(LocalGroup group, @Nullable Slot lender) {
+    queuedGroups.remove(group);
+    var slot = new Slot(group, lender, time, pool, link, this);
+    slots.add(slot);
+    if (lender != null) {
+      lender.loan.borrower = slot;
+    }
+    slot.runAttemptIfReady();
+    pool.restoreSpares();
+  }
+
+  private static void endLoan(Slot borrower) {
+    if (borrower.lender != null) {
+      borrower.lender.loan.borrower = null;
+      borrower.lender = null;
     }
   }
 
   /**
    * A cancelled group that is slow to stop, as in a write to a saturated disk, is detached: it
-   * takes no slot. There are at most as many of those as slots.
+   * takes no slot.
    */
   private boolean hasRoomFor(LocalGroup group) {
-    long busyCount = 0;
-    int extraSlotCount = 0;
-    for (Slot slot : slots) {
-      if (slot.group.start.getUsesExtraSlot()) {
-        extraSlotCount++;
-      } else if (!slot.isDetachedFor(group.job)) {
-        busyCount += countSlots(slot.group);
-      }
-    }
     if (group.start.getUsesExtraSlot()) {
-      return extraSlotCount == 0;
+      return slots.stream().noneMatch(slot -> slot.group.start.getUsesExtraSlot());
     }
-    return slots.size() - extraSlotCount < 2 * slotCount
-        && (busyCount == 0 || busyCount + countSlots(group) <= slotCount);
+    long busyCount = 0;
+    for (Slot slot : slots) {
+      boolean isFree = slot.isDetachedFor(group.job) && slot.loan.borrower == null;
+      busyCount += isFree || !slot.takesCapacity() ? 0 : countSlots(slot.group);
+    }
+    return hasRoomForThread() && (busyCount == 0 || busyCount + countSlots(group) <= slotCount);
+  }
+
+  /** Bounds the unshared executors too, each of which has one group. */
+  private boolean hasRoomForThread() {
+    return slots.stream().filter(slot -> !slot.group.start.getUsesExtraSlot()).count()
+        < 2L * slotCount;
   }
 
   private int countSlots(LocalGroup group) {

@@ -61,8 +61,9 @@ final class ExecutorPool {
         && !(group.start.getNeedsOtherExecutor() && executor.hasRunTask(group));
   }
 
-  /** Returns an executor with room for {@code group}, which may be starting. */
-  PooledExecutor selectExecutor(LocalGroup group) {
+  /** Returns an executor with room for {@code slot}, which may be starting. */
+  PooledExecutor selectExecutor(Slot slot) {
+    LocalGroup group = slot.group;
     // A task that runs twice is verified best by two executors.
     Comparator<PooledExecutor> preference =
         Comparator.comparing(PooledExecutor::isReady)
@@ -70,7 +71,7 @@ final class ExecutorPool {
             .thenComparing(executor -> executor.hasJob(group.job))
             .thenComparing(executor -> !executor.isUnused());
     return executors.stream()
-        .filter(executor -> executor.hasRoomFor(group) && isSuitable(executor, group))
+        .filter(executor -> executor.hasRoomFor(slot) && isSuitable(executor, group))
         .max(preference)
         .orElseGet(
             () -> {
@@ -88,7 +89,10 @@ final class ExecutorPool {
     long excessCount = -slotCount;
     for (PooledExecutor executor : executors) {
       for (ThreadSession thread : executor.threads) {
-        excessCount += thread.holdsMemory() ? countSlots(executor.size.taskMemoryBytes()) : 0;
+        // A lender and its map hold one slot's memory together.
+        boolean isLender = thread.slot != null && thread.slot.loan.hasFreedMemory();
+        excessCount +=
+            thread.holdsMemory() && !isLender ? countSlots(executor.size.taskMemoryBytes()) : 0;
       }
     }
     if (excessCount <= 0) {

@@ -24,8 +24,8 @@ public record ExecutorSize(long taskMemoryBytes, int capacity) {
     return capacity * taskMemoryBytes;
   }
 
-  /** A shared heap has room for a few groups that take no slot, such as cancelled ones. */
+  /** A shared heap has room for groups that take no slot: borrowers, and cancelled ones. */
   int getMaxThreadCount() {
-    return isShared() ? capacity + Math.ceilDiv(capacity, 4) : 1;
+    return isShared() ? 2 * capacity + 1 : 1;
   }
 }

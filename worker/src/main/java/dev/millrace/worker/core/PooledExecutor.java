@@ -109,13 +109,11 @@ final class PooledExecutor implements ExecutorStarter.Listener {
     return job.account == null ? account.name().equals(user) : account.equals(job.account);
   }
 
-  boolean hasRoomFor(LocalGroup group) {
-    int busyCount = 0;
-    for (Slot slot : slots) {
-      busyCount += slot.group.isCancelled() || slot.group.start.getUsesExtraSlot() ? 0 : 1;
-    }
+  boolean hasRoomFor(Slot added) {
+    long busyCount =
+        slots.stream().filter(slot -> slot.takesCapacity() && !slot.group.isCancelled()).count();
     return slots.size() < size.getMaxThreadCount()
-        && (busyCount < size.capacity() || group.start.getUsesExtraSlot());
+        && (busyCount < size.capacity() || !added.takesCapacity());
   }
 
   /** Gives {@code slot} an idle thread, if possible one that has its buffers already. */

@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.ExecutorCommand;
 import dev.millrace.protocol.message.ExecutorReport;
 import dev.millrace.protocol.message.ExecutorReport.BodyCase;
 import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.worker.disk.JobPaths;
 import java.util.Objects;
@@ -31,6 +33,9 @@ final class Slot {
     /** All members have ended, and no executor writes the group's files any more. */
     void onGroupEnded(LocalGroup group);
 
+    /** A group has answered the request to lend its slot. */
+    void onLoanAnswered();
+
     /** The slot's attempt waits for the installation of {@code job}. */
     void onJobNeeded(LocalJob job);
   }
@@ -42,6 +47,10 @@ final class Slot {
   private static final long SAME_JOB_DETACH_DELAY_MILLIS = 10_000;
 
   final LocalGroup group;
+  final SlotLoan loan;
+
+  /** The reducers in whose slot this map runs. When they end, the slot is its own. */
+  @Nullable Slot lender;
 
   private final EventTime time;
   private final ExecutorPool pool;
@@ -60,24 +69,46 @@ final class Slot {
   /** Whether a task that has failed may still be running, so that only the exit ends the group. */
   private boolean awaitsExit;
 
-  Slot(LocalGroup group, EventTime time, ExecutorPool pool, LeaderLink link, Listener listener) {
+  Slot(
+      LocalGroup group,
+      @Nullable Slot lender,
+      EventTime time,
+      ExecutorPool pool,
+      LeaderLink link,
+      Listener listener) {
     this.group = group;
+    this.lender = lender;
+    loan = new SlotLoan(isReducer());
     this.time = time;
     this.pool = pool;
     this.link = link;
     this.listener = listener;
     group.startMember(group.members.getFirst(), time.getNanos());
-    executor = pool.selectExecutor(group);
+    executor = pool.selectExecutor(this);
     executor.slots.add(this);
+  }
+
+  /** Returns whether its group is cancelled, and so slow that its lender need not wait. */
+  boolean isSlowToStop() {
+    return group.cancelledMillis >= DETACH_DELAY_MILLIS;
   }
 
   /** Returns whether its group is cancelled, and so slow to stop that {@code job} need not wait. */
   boolean isDetachedFor(LocalJob job) {
-    return group.cancelledMillis >= DETACH_DELAY_MILLIS
+    return isSlowToStop()
         && (!group.job.equals(job)
             || executor.size.isShared()
             || group.cancelledMillis >= SAME_JOB_DETACH_DELAY_MILLIS
             || executor.process.isSuspended());
+  }
+
+  /** Returns false if it runs in another group's slot, or in the extra one. */
+  boolean takesCapacity() {
+    return lender == null && !group.start.getUsesExtraSlot();
+  }
+
+  @Nullable ThreadSession getThread() {
+    return thread;
   }
 
   boolean isAbandoned() {
@@ -122,7 +153,7 @@ final class Slot {
       group.current.startupNanos = getElapsedNanos(group.current);
       timeouts.resetSilence();
       thread = executor.acquireThread(this);
-      thread.sendGroup(group);
+      thread.sendGroup(group, loan.getState() == SlotLoan.State.LENT, lender != null);
       pool.releaseExcessMemory();
     }
   }
@@ -200,6 +231,9 @@ final class Slot {
     if (report.hasNeedsOwnExecutor() || report.getBodyCase() == BodyCase.BODY_NOT_SET) {
       group.job.needsOwnExecutors |= report.hasNeedsOwnExecutor();
       resendGroup();
+    } else if (report.hasHasLentSlot()) {
+      loan.handleAnswer(report.getHasLentSlot());
+      listener.onLoanAnswered();
     } else if (member != null) {
       handleMemberReport(member, report);
     }
@@ -236,6 +270,9 @@ final class Slot {
       case PROGRESS -> {
         group.startMember(member, time.getNanos());
         group.setProgress(member, report.getProgress(), report.getProgress().getTransfersList());
+        if (report.getProgress().getPhase() == AttemptPhase.REDUCING && loan.endFetch()) {
+          pool.releaseExcessMemory();
+        }
       }
       case FETCH_FAILED -> {
         if (!member.isCancelled) {
@@ -253,6 +290,7 @@ final class Slot {
             member,
             AttemptEnded.newBuilder()
                 .setResult(result)
+                .setHasSharedExecutor(executor.size.isShared())
                 .setComputeNanos(report.getComputeNanos())
                 .setBlockedNanos(report.getBlockedNanos()));
       }
@@ -265,7 +303,7 @@ final class Slot {
           failMember(member, report.getFailure());
         }
       }
-      case READY, NEEDS_OWN_EXECUTOR, BODY_NOT_SET -> {}
+      case READY, NEEDS_OWN_EXECUTOR, HAS_LENT_SLOT, BODY_NOT_SET -> {}
     }
   }
 
@@ -309,6 +347,10 @@ final class Slot {
         };
   }
 
+  private boolean isReducer() {
+    return group.getId().getKind() == TaskKind.REDUCE;
+  }
+
   private void repeatGroup() {
     group.prepareRepetition(time.getNanos());
     resendGroup();
@@ -317,6 +359,9 @@ final class Slot {
   /** Moves the members that are not cancelled to another executor. This one has stopped them. */
   private void resendGroup() {
     releaseThread();
+    if (isReducer()) {
+      loan.restartFetch();
+    }
     failMembers(member -> member.isCancelled, _ -> Failures.CANCELLED);
     if (!group.members.isEmpty() && !group.isSent) {
       changeExecutor();
@@ -327,7 +372,7 @@ final class Slot {
     executor.removeSlot(this);
     isAbandoned = false;
     awaitsExit = false;
-    executor = pool.selectExecutor(group);
+    executor = pool.selectExecutor(this);
     executor.slots.add(this);
     runAttemptIfReady();
     pool.restoreSpares();

@@ -53,7 +53,7 @@ final class ThreadSession {
   }
 
   /** Sends a group, after whatever the thread lacks to run it. */
-  void sendGroup(LocalGroup group) {
+  void sendGroup(LocalGroup group, boolean lendsSlot, boolean borrowsSlot) {
     LocalJob job = group.job;
     if (sentLocations.putIfAbsent(job, LocationList.Position.START) == null) {
       definedJobCount++;
@@ -71,6 +71,8 @@ final class ThreadSession {
                     .addAllMembers(group.members.stream().map(member -> member.definition).toList())
                     .setRepetitionCount(group.repetitionCount)
                     .setMinimizesMemory(group.minimizesMemory)
+                    .setLendsSlot(lendsSlot)
+                    .setBorrowsSlot(borrowsSlot)
                     .setJobDirectory(job.disks.assignPaths(group.getId()).directory().toString())
                     .setStorageTokens(
                         Objects.requireNonNullElse(job.storageTokens, ByteString.empty()))));

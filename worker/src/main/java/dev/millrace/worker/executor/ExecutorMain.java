@@ -91,6 +91,7 @@ public final class ExecutorMain {
       case STORAGE_TOKENS -> thread.setStorageTokens(command.getStorageTokens());
       case CANCEL_ATTEMPT -> thread.cancelAttempt(command.getCancelAttempt());
       case CHANGE_REPLICA_HOSTS -> thread.changeReplicaHosts(command.getChangeReplicaHosts());
+      case LENDS_SLOT -> thread.setSlotLent(command.getLendsSlot());
       case LOCATION_DELTA ->
           getJob
               .apply(command.getLocationDelta().getJob())

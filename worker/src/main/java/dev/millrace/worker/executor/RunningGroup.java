@@ -32,6 +32,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,13 +51,15 @@ final class RunningGroup implements PartitionFetcher.Listener {
   private volatile RunningAttempt current;
   private volatile @Nullable SharedFetch fetch;
 
-  /** Guarded by this. */
+  // Guarded by this.
   private @Nullable ObjectStore storage;
+  private boolean isSlotLent;
 
   RunningGroup(
       ExecutorJob job, RunAttempt command, ReportChannel reports, BoundedOutput taskOutput) {
     this.job = job;
     this.command = command;
+    isSlotLent = command.getLendsSlot();
     var paths = new JobPaths(Path.of(command.getJobDirectory()));
     scratchDirectory = paths.getScratchDirectory(command.getStart().getAttempt());
     mapOutputFile = paths.getUnfinishedOutputFile(command.getStart().getAttempt());
@@ -95,6 +98,34 @@ final class RunningGroup implements PartitionFetcher.Listener {
   void cancelMember(AttemptId id) {
     members.stream().filter(member -> member.getId().equals(id)).forEach(RunningAttempt::cancel);
     narrowFetch();
+  }
+
+  /**
+   * Postpones the reducers' user code until {@link #reclaimSlot}, unless it has begun. Never
+   * blocks.
+   *
+   * @param listener gets true once a map's buffers fit beside the segments, or else false
+   */
+  synchronized void lendSlot(Consumer<Boolean> listener) {
+    SharedFetch started = fetch;
+    isSlotLent = started == null || started.segments().tryPause();
+    if (started == null || !isSlotLent) {
+      listener.accept(isSlotLent);
+      return;
+    }
+    Thread.startVirtualThread(
+        () -> {
+          started.segments().lendMemory();
+          listener.accept(true);
+        });
+  }
+
+  synchronized void reclaimSlot() {
+    isSlotLent = false;
+    SharedFetch started = fetch;
+    if (started != null) {
+      started.segments().resume();
+    }
   }
 
   synchronized void changeReplicaHosts(GroupMember changed) {
@@ -226,7 +257,12 @@ final class RunningGroup implements PartitionFetcher.Listener {
     segments.enableOverflow(resources.storage(), getStagedFile(current.getId()));
     var fetcher = new PartitionFetcher(range, job.locations, connections, job.keys, segments, this);
     var started = new SharedFetch(segments, fetcher);
-    fetch = started;
+    synchronized (this) {
+      fetch = started;
+      if (isSlotLent && segments.tryPause()) {
+        segments.lendMemory();
+      }
+    }
     narrowFetch();
     fetcher.start();
     return started;

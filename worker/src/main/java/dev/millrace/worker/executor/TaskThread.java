@@ -69,7 +69,6 @@ final class TaskThread {
   private boolean needsWarmUp;
   private @Nullable FileSystem storage;
   private TaskMemory memory;
-  private boolean minimizesMemory;
   private boolean hasRunSinceCleanup;
   private final AtomicReference<@Nullable RunningGroup> latestGroup = new AtomicReference<>();
 
@@ -81,7 +80,7 @@ final class TaskThread {
     programs = new ProgramCache(context.loader, settings.getTaskMemoryBytes());
     children = new ChildProcesses(isShared);
     leakDetector = new LeakDetector(threadGroup, context.size);
-    memory = createMemory(settings, minimizesMemory);
+    memory = createMemory(settings, RunAttempt.getDefaultInstance());
     needsWarmUp =
         settings.getCapacity() >= settings.getMinWarmUpCapacity() && reports.threadIndex() == 0;
     warmUp =
@@ -162,6 +161,15 @@ final class TaskThread {
     }
   }
 
+  void setSlotLent(boolean isLent) {
+    RunningGroup group = latestGroup.get();
+    if (group != null && isLent) {
+      group.lendSlot(hasLent -> reports.send(ExecutorReport.newBuilder().setHasLentSlot(hasLent)));
+    } else if (group != null) {
+      group.reclaimSlot();
+    }
+  }
+
   void submitMemoryRelease() {
     actions.add(this::releaseIdleResources);
   }
@@ -196,12 +204,14 @@ final class TaskThread {
   }
 
   /** Leaves the rest of the heap to user code, large records and the young generation. */
-  private static TaskMemory createMemory(ExecutorSettings settings, boolean isMinimal) {
+  private static TaskMemory createMemory(ExecutorSettings settings, RunAttempt command) {
     long heapBytes = settings.getTaskMemoryBytes();
-    return new TaskMemory(
-        isMinimal
-            ? heapBytes / HEAP_BYTES_PER_MINIMAL_BUDGET_BYTE
-            : Math.max(heapBytes * 2 / 5, (heapBytes - HEAP_RESERVE_BYTES) * 4 / 5));
+    if (command.getMinimizesMemory()) {
+      return new TaskMemory(heapBytes / HEAP_BYTES_PER_MINIMAL_BUDGET_BYTE);
+    }
+    var whole =
+        new TaskMemory(Math.max(heapBytes * 2 / 5, (heapBytes - HEAP_RESERVE_BYTES) * 4 / 5));
+    return command.getBorrowsSlot() ? new TaskMemory(whole.getLendableBytes()) : whole;
   }
 
   private void runActions() {
@@ -242,10 +252,8 @@ final class TaskThread {
     }
     context.sharedHeap.addThread(reports.threadIndex());
     hasRunSinceCleanup = true;
-    if (minimizesMemory != group.command.getMinimizesMemory()) {
-      minimizesMemory = group.command.getMinimizesMemory();
-      memory = createMemory(settings, minimizesMemory);
-    }
+    TaskMemory allowed = createMemory(settings, group.command);
+    memory = allowed.getBudgetBytes() == memory.getBudgetBytes() ? memory : allowed;
     monitor.setGroup(group);
     boolean canContinue = true;
     for (RunningAttempt member : group.members) {
@@ -377,14 +385,14 @@ final class TaskThread {
   }
 
   private Optional<String> releaseBuffersAndFindLeak() {
-    memory = createMemory(settings, minimizesMemory);
+    memory = new TaskMemory(memory.getBudgetBytes());
     return leakDetector.findLeakedMemory(heapTrimmer.collectGarbage());
   }
 
   private void releaseIdleResources() {
     hasRunSinceCleanup = false;
     connections.close();
-    memory = createMemory(settings, minimizesMemory);
+    memory = new TaskMemory(memory.getBudgetBytes());
     if (context.sharedHeap.removeThread(reports.threadIndex())) {
       releaseBuffersAndFindLeak().ifPresent(this::waitForReplacement);
     }

@@ -24,6 +24,7 @@ import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.WorkerMessage;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -378,7 +379,26 @@ final class RandomLeader {
     long idleCount =
         identity.getSlotCount()
             - assigned.stream().mapToLong(group -> countSlots(group.getFirst())).sum();
-    WorkerInvariant.MEMORY_IS_BOUNDED.check(idleCount >= 0 || assigned.size() == 1, heartbeat);
+    // Each map may be in the slots of a reducer group of its job.
+    long minUsedCount =
+        assigned.stream()
+            .map(List::getFirst)
+            .collect(
+                Collectors.groupingBy(
+                    AttemptId::getJob,
+                    Collectors.groupingBy(
+                        AttemptId::getKind, Collectors.summingLong(this::countSlots))))
+            .values()
+            .stream()
+            .mapToLong(slotsByKind -> Collections.max(slotsByKind.values()))
+            .sum();
+    long maxCount = // A group that exceeds the worker's slots runs alone.
+        assigned.stream()
+            .mapToLong(group -> countSlots(group.getFirst()))
+            .reduce(identity.getSlotCount(), Math::max);
+    long usedCount = executors.stream().mapToLong(SimulatedExecutor::countUsedSlots).sum();
+    WorkerInvariant.MEMORY_IS_BOUNDED.check(
+        Math.max(minUsedCount, usedCount) <= maxCount, heartbeat);
     List<List<AttemptId>> queued = new ArrayList<>(listGroups(runningAttempts));
     queued.removeAll(assigned);
     // The worker detaches at most one cancelled group for each slot.

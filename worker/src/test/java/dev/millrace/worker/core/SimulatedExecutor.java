@@ -52,8 +52,7 @@ final class SimulatedExecutor implements ExecutorStarter.Handle {
       threads.add(new SimulatedThread(schedule, machine, leader, this, threads.size()));
     }
     threads.get(command.getThreadIndex()).handleCommand(command);
-    long runningCount =
-        threads.stream().filter(SimulatedThread::isBusy).count() - countCancelledGroups();
+    long runningCount = threads.stream().filter(thread -> thread.countUsedSlots() > 0).count();
     WorkerInvariant.MEMORY_IS_BOUNDED.check(
         runningCount <= size.capacity() && threads.size() <= size.getMaxThreadCount(), command);
   }
@@ -92,6 +91,10 @@ final class SimulatedExecutor implements ExecutorStarter.Handle {
     Set<JobKey> jobs = new HashSet<>();
     threads.forEach(thread -> jobs.addAll(thread.entryCounts.keySet()));
     return jobs;
+  }
+
+  long countUsedSlots() {
+    return isKilled ? 0 : threads.stream().mapToLong(SimulatedThread::countUsedSlots).sum();
   }
 
   long countCancelledGroups() {

@@ -44,6 +44,9 @@ final class SimulatedThread {
   private long cancelledMillis;
   private long slotCount;
   private boolean isHung;
+  private boolean hasFetched;
+  private boolean isSlotLent;
+  private boolean owesLoanAnswer;
 
   SimulatedThread(
       EventSchedule schedule,
@@ -72,12 +75,17 @@ final class SimulatedThread {
       case RUN_ATTEMPT -> acceptAttempt(command.getRunAttempt());
       case CANCEL_ATTEMPT -> cancelledMembers.add(command.getCancelAttempt());
       case RELEASE_MEMORY -> EXECUTOR_IS_PREPARED.check(running == null, command);
+      case LENDS_SLOT -> {
+        isSlotLent = command.getLendsSlot() && !hasFetched;
+        owesLoanAnswer = command.getLendsSlot();
+      }
       default -> {}
     }
   }
 
-  boolean isBusy() {
-    return running != null;
+  /** Returns the slots whose memory its user code may be using, unless it is cancelled. */
+  long countUsedSlots() {
+    return running == null || isSlotLent || hasOnlyCancelledMembers() ? 0 : slotCount;
   }
 
   boolean hasOnlyCancelledMembers() {
@@ -119,6 +127,9 @@ final class SimulatedThread {
       dropGroup();
       isHung = true;
       sendReport(ExecutorReport.newBuilder().setReplacementReason("a leak"));
+    } else if (attempt != null && owesLoanAnswer) {
+      owesLoanAnswer = false;
+      sendReport(ExecutorReport.newBuilder().setHasLentSlot(isSlotLent));
     } else if (attempt != null && hasStartedAttempt) {
       advanceGroup();
     } else if (attempt != null
@@ -163,6 +174,9 @@ final class SimulatedThread {
     EXECUTOR_IS_PREPARED.checkEqual(user, leader.identity.getIsolatesUsers() ? job.getUser() : "");
     EXECUTOR_IS_PREPARED.checkEqual(attempt.getStorageTokens().toStringUtf8(), user);
     running = attempt;
+    isSlotLent = attempt.getLendsSlot();
+    hasFetched = false;
+    owesLoanAnswer = false;
     current = members.getFirst();
     cancelledMillis = 0;
     slotCount = leader.countSlots(id);
@@ -197,7 +211,7 @@ final class SimulatedThread {
             .setProgress(AttemptProgress.getDefaultInstance()));
   }
 
-  /** A reducer succeeds only once it has all locations. A result may cross a cancellation. */
+  /** A reducer succeeds only with all locations and its slot. A result may cross a cancellation. */
   private void tryFinishAttempt(AttemptId id) {
     ExecutorReport.Builder report = ExecutorReport.newBuilder().setTaskIndex(id.getTaskIndex());
     if (cancelledMembers.contains(id) && schedule.random.nextBoolean()) {
@@ -205,7 +219,9 @@ final class SimulatedThread {
     } else if (schedule.drawFault(5)) {
       report.setFailure(Failures.create(FailureCause.WORKER_FAULT, "cannot read a file"));
     } else if (id.getKind() == TaskKind.MAP
-        || entryCounts.getOrDefault(id.getJob(), 0) >= leader.getEntryCount(id.getJob())) {
+        || (!isSlotLent
+            && entryCounts.getOrDefault(id.getJob(), 0) >= leader.getEntryCount(id.getJob()))) {
+      hasFetched = true;
       report.setResult(AttemptResult.getDefaultInstance());
       ExecutorStarter.OutputMove move = executor.listener.planOutputMove(threadIndex);
       if (move != null) {

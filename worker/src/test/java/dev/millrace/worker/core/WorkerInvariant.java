@@ -22,8 +22,8 @@ enum WorkerInvariant {
   NO_IDLE_SLOT,
 
   /**
-   * Concurrent attempts need at most the memory of the worker's slots, and there are at most about
-   * twice as many executors as slots.
+   * Attempts that may run user code need at most the memory of the worker's slots, and there are at
+   * most about twice as many executors as slots.
    */
   MEMORY_IS_BOUNDED,
 

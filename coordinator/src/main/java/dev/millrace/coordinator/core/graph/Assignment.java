@@ -1,8 +1,10 @@
 package dev.millrace.coordinator.core.graph;
 
 import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.protocol.message.AttemptPhase;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The attempts of one StartAttempt, which share their slots: a map, or a group of reduces for
@@ -20,6 +22,12 @@ public final class Assignment {
   private final List<Attempt> members;
 
   private boolean isQueued = true;
+
+  /** Of a map, the reducers in whose slots it runs. Of those reducers, that map. */
+  private @Nullable Assignment partner;
+
+  /** Whether it was sent to reducers that had begun to reduce by then. */
+  private boolean hasLostLender;
 
   Assignment(List<Attempt> members, long sequence, long startMillis, boolean usesExtraSlot) {
     this.usesExtraSlot = usesExtraSlot;
@@ -43,8 +51,24 @@ public final class Assignment {
     return jobWorker.getWorker();
   }
 
+  /** Returns 0 for a map in borrowed slots. */
   public int getSlotCount() {
-    return jobWorker.getSlotsPerAttempt() - (usesExtraSlot ? 1 : 0);
+    return stage.isMap() && partner != null
+        ? 0
+        : jobWorker.getSlotsPerAttempt() - (usesExtraSlot ? 1 : 0);
+  }
+
+  public @Nullable Assignment getPartner() {
+    return partner;
+  }
+
+  public boolean hasLostLender() {
+    return hasLostLender;
+  }
+
+  /** Returns whether it is a group of reducers in whose slots a map of its job could start. */
+  public boolean canLendSlots() {
+    return !isQueued && partner == null && isFetching();
   }
 
   /** Returns whether it exceeds its worker's slots by one. */
@@ -90,5 +114,23 @@ public final class Assignment {
 
   void markDequeued() {
     isQueued = false;
+  }
+
+  void borrowSlots(Assignment lender) {
+    partner = lender;
+    lender.partner = this;
+    getJob().addHeldSlots(-jobWorker.getSlotsPerAttempt());
+  }
+
+  /** Ends the loan of a map that has ended, or whose lender no longer fetches. */
+  void endLoanIfOver() {
+    if (stage.isMap() && partner != null && !(isRunning() && partner.isFetching())) {
+      partner.partner = null;
+      partner = null;
+      getJob().addHeldSlots(jobWorker.getSlotsPerAttempt());
+      hasLostLender =
+          isRunning() && members.getFirst().getProgress().getPhase() == AttemptPhase.STARTING;
+      isQueued = hasLostLender;
+    }
   }
 }

@@ -179,33 +179,26 @@ public final class ExtraWorkGate {
       return refuseWork(task, RefusalReason.IO_SATURATED);
     }
     int neededSlotCount = load.heldSlotCount + (stage.isMap() ? stage.getPending().size() : 0);
+    boolean canBorrowSlot =
+        stage.isMap()
+            && !replaced.isSilent()
+            && task.getJob().getLenders().size() > stage.getPending().size();
     if (!ignoresLoad
         && neededSlotCount >= cluster.getHealthySlotCount()
-        && (load.hasOtherRunnableJob(task.getJob())
-            || !(isDown || mayPrecedeReducers(stage, replaced, isCertain)))) {
+        && (load.hasOtherRunnableJob(task.getJob()) || !(isDown || isCertain || canBorrowSlot))) {
       return refuseWork(task, RefusalReason.SLOTS_BUSY);
     }
     admissionMillis.put(task, clock.getActiveMillis());
     return true;
   }
 
-  /** A silence must outlast the fetches that preempted reducers would have to repeat. */
+  /** The larger the shuffle, the more a needless rerun takes from saturated disks and links. */
   private boolean isPresumedDown(Worker worker, Job job) {
     double shuffleBytes = (double) job.getLedger().getStoredShuffleBytes();
     double fetchMillis = shuffleBytes / cluster.getWorkerCount() / LINK_BYTES_PER_MILLI;
     return worker.isSilent()
         && clock.getActiveMillis() - worker.getLastHeardMillis()
             >= Math.min(fetchMillis, MAX_PAUSE_MILLIS);
-  }
-
-  /** A reducer that waits for maps leaves its slot idle. */
-  private boolean mayPrecedeReducers(Stage stage, Worker replaced, boolean isCertain) {
-    if (!stage.isMap() || stage.getJob().getFetchingReducers().isEmpty()) {
-      return isCertain;
-    }
-    ProgressMeter youngest = stage.getJob().getFetchingReducers().getLast().getProgress();
-    return !cluster.areDisksSaturated()
-        && (isCertain || (youngest.isWaitingForTasks() && !replaced.isSilent()));
   }
 
   /** The kernels show that disks are saturated, and the attempts by whom. */

@@ -2,7 +2,6 @@ package dev.millrace.coordinator.core.graph;
 
 import dev.millrace.coordinator.core.cluster.Attachable;
 import dev.millrace.coordinator.core.cluster.AvoidanceRecord;
-import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Fault;
 import dev.millrace.coordinator.core.cluster.Worker;
@@ -16,7 +15,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
@@ -50,6 +48,7 @@ public final class Job extends Attachable {
   private final ArtifactTree artifactTree = new ArtifactTree();
   private final SequencedMap<Worker, JobWorker> jobWorkers = new LinkedHashMap<>();
   private final SequencedSet<Attempt> fetchingReducers = new LinkedHashSet<>();
+  private final SequencedSet<Assignment> lenders = new LinkedHashSet<>();
 
   private Hold hold = Hold.NONE;
 
@@ -177,16 +176,18 @@ public final class Job extends Attachable {
     return Collections.unmodifiableCollection(jobWorkers.values());
   }
 
-  /** Returns some of its workers, and all of them over repeated calls. */
-  public List<Worker> sampleWorkers() {
-    List<Worker> workers = jobWorkers.keySet().stream().limit(BoundedScan.LIMIT).toList();
-    workers.forEach(worker -> jobWorkers.putLast(worker, jobWorkers.get(worker)));
-    return workers;
-  }
-
   /** Returns the running reduce attempts that are not known to have fetched all of their input. */
   public SequencedSet<Attempt> getFetchingReducers() {
     return Collections.unmodifiableSequencedSet(fetchingReducers);
+  }
+
+  /** Returns the assignments for which {@link Assignment#canLendSlots} holds. Scans reorder it. */
+  public SequencedSet<Assignment> getLenders() {
+    return lenders;
+  }
+
+  public boolean canBorrowSlots() {
+    return !lenders.isEmpty() && maps.equals(findRunnableStage());
   }
 
   /** Returns whether some map has no output to fetch, not even from a slow worker. */

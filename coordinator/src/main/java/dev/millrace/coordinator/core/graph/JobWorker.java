@@ -16,6 +16,9 @@ public final class JobWorker {
   /** A decaying sum of the time for which its maps have computed beyond the job's median. */
   private double computeDelayMillis;
 
+  /** Whether its latest map ran in an executor that could also hold waiting reducers. */
+  private boolean hasSharedExecutor;
+
   JobWorker(Job job, Worker worker) {
     this.job = job;
     this.worker = worker;
@@ -61,7 +64,12 @@ public final class JobWorker {
     return computeDelayMillis > 0;
   }
 
-  void addComputeDelay(double delayMillis) {
+  public boolean hasSharedExecutor() {
+    return hasSharedExecutor;
+  }
+
+  void recordMap(double delayMillis, boolean isExecutorShared) {
+    hasSharedExecutor = isExecutorShared;
     computeDelayMillis = 0.9 * computeDelayMillis + delayMillis;
   }
 

@@ -7,6 +7,7 @@ import java.time.Duration;
 /** Measures a running attempt: the time of its current step, and its speed in its current phase. */
 public final class ProgressMeter {
   private static final long MIN_WINDOW_MILLIS = 500;
+  private static final double MIN_TIMED_FRACTION = 0.1;
   private static final double MAX_COMPUTING_BLOCKED_FRACTION = 0.2;
 
   /** A heartbeat shows the progress of up to this long ago. */
@@ -42,6 +43,9 @@ public final class ProgressMeter {
   private double phaseComputeMillis;
 
   private boolean isWaitingForTasks;
+
+  /** The part of its input that it has fetched while waiting for maps, which the step omits. */
+  private double untimedFraction;
 
   private long stepStartMillis;
   private long lastReportMillis;
@@ -141,6 +145,11 @@ public final class ProgressMeter {
     return nowMillis - stepStartMillis;
   }
 
+  /** Scales the time of a fetch to what it would be if all maps had ended before it began. */
+  double extrapolateFetchMillis(double stepMillis) {
+    return stepMillis / Math.max(MIN_TIMED_FRACTION, 1 - untimedFraction);
+  }
+
   public long getStalledMillis(long nowMillis) {
     return nowMillis - lastAdvanceMillis;
   }
@@ -196,6 +205,7 @@ public final class ProgressMeter {
         isFetching
             ? divide(fetchedMapCount, mapCount)
             : divide(report.getProcessedBytes(), report.getTotalBytes());
+    untimedFraction += isWaitingForTasks ? Math.max(0, reported - fraction) : 0;
     if (isFetching && reported > 0) {
       sizeBytes = (long) ((double) report.getProcessedBytes() / reported);
     } else if (report.getTotalBytes() > 0) {

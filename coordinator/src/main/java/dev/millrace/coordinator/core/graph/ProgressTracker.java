@@ -115,8 +115,9 @@ public final class ProgressTracker {
       attempt.getJob().getAttachment(PartitionSizes.KEY).addSample(result);
       attempt
           .getJobWorker()
-          .addComputeDelay(
-              computeMillis - stage.getComputeDurations().estimateMedianMillis(attempt));
+          .recordMap(
+              computeMillis - stage.getComputeDurations().estimateMedianMillis(attempt),
+              ended.getHasSharedExecutor());
     }
     if (!isOnSlowWorker(attempt) || stage.getDurations().getTypicalMillis() == 0) {
       stage.getDurations().addFinishedStep(durationMillis, sizeBytes, attempt.isCold());
@@ -180,7 +181,9 @@ public final class ProgressTracker {
 
   private void finishFetchStep(Attempt reducer, long sizeBytes, long endMillis) {
     if (!reducer.isAdopted()) {
-      long fetchMillis = reducer.getProgress().getStepMillis(endMillis);
+      ProgressMeter meter = reducer.getProgress();
+      long fetchMillis =
+          (long) meter.extrapolateFetchMillis((double) meter.getStepMillis(endMillis));
       reducer.getStepDurations().addFinishedStep(fetchMillis, sizeBytes, reducer.isCold());
     }
     reducer.getProgress().startStep(endMillis);

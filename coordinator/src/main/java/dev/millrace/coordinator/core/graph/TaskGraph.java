@@ -260,6 +260,7 @@ public final class TaskGraph {
     attempt.getStage().removeRunning(attempt);
     if (!assignment.isRunning()) {
       attempt.getJobWorker().addAssignments(attempt.getStage(), -1);
+      updateSlots(attempt.getWorker());
     }
     attempt.getJob().getTally().countEnd(attempt);
     tally.countEnd(attempt);
@@ -319,8 +320,7 @@ public final class TaskGraph {
     assignment.getMembers().remove(attempt);
     if (assignment.getMembers().isEmpty()) {
       attempt.getWorker().getAttachment(LOAD).assignments.remove(assignment);
-      cluster.addAssignedSlots(attempt.getWorker(), -assignment.getSlotCount());
-      dequeueAssignments(attempt.getWorker());
+      updateSlots(attempt.getWorker());
     }
   }
 
@@ -397,6 +397,7 @@ public final class TaskGraph {
   void setFetching(Attempt attempt, boolean isFetching) {
     if (!attempt.getStage().isMap() && attempt.getJob().setFetching(attempt, isFetching)) {
       listeners.forEach(listener -> listener.onFetchingChanged(attempt, isFetching));
+      updateSlots(attempt.getWorker());
       notifyJobChanged(attempt.getJob());
     }
   }
@@ -425,22 +426,53 @@ public final class TaskGraph {
     first.getStage().addRunning(first);
     first.getJobWorker().addAssignments(first.getStage(), 1);
     worker.getAttachment(LOAD).assignments.add(assignment);
-    cluster.addAssignedSlots(worker, assignment.getSlotCount());
-    if (usesExtraSlot || worker.getAssignedSlotCount() <= worker.getSlotCount()) {
-      assignment.markDequeued();
-    }
     setFetching(first, true);
+    updateSlots(worker);
   }
 
-  private void dequeueAssignments(Worker worker) {
+  /**
+   * Follows the worker's queue: assignments get free slots in arrival order, and a map that finds
+   * none borrows those of its job's fetching reducers.
+   */
+  private void updateSlots(Worker worker) {
+    List<Assignment> assignments = worker.getAttachment(LOAD).assignments;
+    assignments.forEach(Assignment::endLoanIfOver);
     int freeCount = worker.getSlotCount();
-    for (Assignment assignment : worker.getAttachment(LOAD).assignments) {
-      freeCount -= assignment.getSlotCount();
-      if (freeCount >= 0 && assignment.isQueued()) {
-        assignment.markDequeued();
-        assignment.listRunningMembers().forEach(member -> member.restartTimers(clock));
+    for (Assignment assignment : assignments) {
+      freeCount -= assignment.isQueued() ? 0 : assignment.getSlotCount();
+    }
+    for (Assignment assignment : assignments) {
+      if (assignment.isQueued()) {
+        boolean isDue = assignment.usesExtraSlot() || assignment.getSlotCount() <= freeCount;
+        if (isDue || tryBorrowSlots(assignment, assignments)) {
+          assignment.markDequeued();
+          assignment.listRunningMembers().forEach(member -> member.restartTimers(clock));
+        }
+        freeCount -= assignment.getSlotCount();
       }
     }
+    cluster.addAssignedSlots(
+        worker, worker.getSlotCount() - freeCount - worker.getAssignedSlotCount());
+    for (Assignment assignment : assignments) {
+      Set<Assignment> lenders = assignment.getJob().getLenders();
+      if (!assignment.getStage().isMap()
+          && (assignment.canLendSlots() ? lenders.add(assignment) : lenders.remove(assignment))) {
+        notifyJobChanged(assignment.getJob());
+      }
+    }
+  }
+
+  private static boolean tryBorrowSlots(Assignment queued, List<Assignment> assignments) {
+    for (Assignment other : assignments) {
+      if (queued.getStage().isMap()
+          && other.getJob().equals(queued.getJob())
+          && other.canLendSlots()
+          && queued.isRunning()) {
+        queued.borrowSlots(other);
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The next member of a group continues in place of {@code attempt}, and continues its fetch. */

@@ -132,9 +132,12 @@ public final class BackupPolicy {
   private boolean isBackupFaster(Attempt attempt) {
     ProgressMeter meter = attempt.getProgress();
     double speed = getSpeed(attempt);
+    // A backup fetches beside the writes of its peers, which fetched earlier and faster.
+    boolean hasPeers = !(attempt.isFetching() && attempt.isSpeculative());
     boolean isSlow =
         speed < 1
-            || (attempt.isBehindPeers(clock.getActiveMillis())
+            || (hasPeers
+                && attempt.isBehindPeers(clock.getActiveMillis())
                 && !attempt.getJob().getInput().hasOnlySlowReplicas(attempt.getTask()));
     if (!isSlow || cluster.getWorkerCount() == 1) {
       return false;

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SequencedSet;
@@ -47,7 +48,8 @@ final class JobQueue implements GraphListener {
    *
    * @param usesQuota whether its slots count toward the quota for small jobs
    * @param demandRank the rank of its next attempt
-   * @param waitingCount the number of its reduce assignments that wait for maps
+   * @param waitingCount the number of its reduce assignments that wait for maps in otherwise idle
+   *     slots
    */
   record Entry(
       Job job,
@@ -138,7 +140,7 @@ final class JobQueue implements GraphListener {
   private final NavigableSet<Entry> holders =
       new TreeSet<>(
           Comparator.comparingInt(Entry::getLowestHeldRank).thenComparing(BY_SLOTS.reversed()));
-  private int waitingReducerCount;
+  private final Set<Job> borrowingJobs = new LinkedHashSet<>();
   private int quotaSlotCount;
 
   JobQueue(LogicalClock clock, Cluster cluster) {
@@ -240,9 +242,10 @@ final class JobQueue implements GraphListener {
     return cluster.getSlotCount() * SMALL_JOB_QUOTA_PERCENT / 100 - quotaSlotCount;
   }
 
-  /** Returns the number of reduce assignments in the cluster that wait for maps. */
-  int countWaitingReducers() {
-    return waitingReducerCount;
+  /** Lists the jobs that have a map to start, and reducers whose slots it could borrow. */
+  List<Job> listBorrowingJobs() {
+    updateEntries();
+    return List.copyOf(borrowingJobs);
   }
 
   /** Returns the jobs that hold slots: by their lowest rank, and then the most slots first. */
@@ -265,7 +268,7 @@ final class JobQueue implements GraphListener {
     Stage stage = job.findRunnableStage();
     int rank = computeRank(job);
     boolean wouldWait = job.getReduces().equals(stage) && job.isOutputMissing();
-    int waitingCount = job.isOutputMissing() ? job.getFetchingReducers().size() : 0;
+    int waitingCount = job.isOutputMissing() ? job.getLenders().size() : 0;
     state.reducerWait().setRunning(wouldWait || waitingCount > 0);
     long waitedMillis = state.reducerWait().getElapsedMillis();
     // A short wait for a lost output must not cost reducers what they have fetched.
@@ -295,6 +298,9 @@ final class JobQueue implements GraphListener {
     if (stage != null) {
       share.demand.add(entry);
     }
+    if (job.canBorrowSlots()) {
+      borrowingJobs.add(job);
+    }
     if (entry.usesQuota() && entry.isRunnable()) {
       share.quotaDemand.add(entry);
     }
@@ -305,6 +311,7 @@ final class JobQueue implements GraphListener {
     if (entry != null) {
       removeDemand(entry);
       holders.remove(entry);
+      borrowingJobs.remove(job);
       addCounts(entry, -1);
       if (entry.share().jobCount == 0) {
         shares.remove(entry.share().key);
@@ -320,6 +327,5 @@ final class JobQueue implements GraphListener {
     share.slotCount += slotCount;
     share.smallJobSlotCount += entry.job().isSmall() ? slotCount : 0;
     quotaSlotCount += entry.usesQuota() ? slotCount : 0;
-    waitingReducerCount += sign * entry.waitingCount();
   }
 }

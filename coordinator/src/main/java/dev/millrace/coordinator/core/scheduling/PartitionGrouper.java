@@ -69,6 +69,32 @@ final class PartitionGrouper {
     return tasks.subList(firstIndex, endIndex);
   }
 
+  /**
+   * Returns whether reducers should take the slot of a map and lend it back, because the queued
+   * maps will have started by the time that every slot has changed hands and fetched. That must
+   * cost neither a spill nor a further JVM, and other jobs must be unlikely to preempt the
+   * reducers.
+   */
+  static boolean areReducersDue(Job job, Worker worker, Cluster cluster) {
+    JobWorker jobWorker = job.findJobWorker(worker);
+    Stage maps = job.getMaps();
+    int slotCount = cluster.getHealthySlotCount();
+    if (jobWorker == null
+        || !jobWorker.hasSharedExecutor()
+        || job.getReduces().getPending().isEmpty()
+        || 4 * maps.getWinners().getWinnerCount() < maps.getTaskCount()
+        || !cluster.hasComparableHosts()
+        || 4L * job.getHeldSlotCount() < 3L * slotCount) {
+      return false;
+    }
+    double shuffleBytes = (double) job.estimatePartitionBytes() * job.getReduces().getTaskCount();
+    double mapMillis = (double) maps.getDurations().getTypicalMillis();
+    double fetchMillis = shuffleBytes / cluster.getHostCount() / Placement.MIN_LINK_BYTES_PER_MILLI;
+    return mapMillis * maps.getPending().size() / slotCount <= mapMillis + 2 * fetchMillis
+        && shuffleBytes / slotCount
+            <= SEGMENT_HEAP_FRACTION / 2 * (double) job.getHeapBytes(worker);
+  }
+
   /** Heavy partitions go first, but only to fast workers without one while other work is left. */
   private static Task chooseTask(
       Task next, Worker worker, Set<Task> heavy, Predicate<Task> filter) {

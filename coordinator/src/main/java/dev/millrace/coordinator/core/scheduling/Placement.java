@@ -25,7 +25,7 @@ final class Placement {
   record Match(Task task, Worker worker) {}
 
   /** A 1 Gbit/s link, until a faster one has been measured. */
-  private static final double MIN_LINK_BYTES_PER_MILLI = 120_000;
+  static final double MIN_LINK_BYTES_PER_MILLI = 120_000;
 
   private static final double MAX_LOCALITY_WAIT_MILLIS = 30_000;
 
@@ -78,6 +78,25 @@ final class Placement {
         : match;
   }
 
+  /**
+   * Returns a match for a map in the slots of its job's fetching reducers, if possible a local one.
+   */
+  @Nullable Match findLenderMatch() {
+    if (!stage.isMap()) {
+      return null;
+    }
+    Match local =
+        BoundedScan.findRotating(
+            job.getLenders(),
+            lender ->
+                pending.countLocalTasks(lender.getWorker().getHost()) > 0
+                    ? matchWorker(lender.getWorker())
+                    : null);
+    return local != null
+        ? local
+        : BoundedScan.findRotating(job.getLenders(), lender -> matchWorker(lender.getWorker()));
+  }
+
   /** Returns a match on a healthy worker with a free slot: a local one, a warm one, or any. */
   private @Nullable Match findHealthyMatch() {
     IdleWorkers idle = cluster.getIdleWorkers();
@@ -127,9 +146,7 @@ final class Placement {
   /** Compares what a remote read adds to a map with the past and expected wait for a local slot. */
   private boolean isRemoteReadFaster(double linkRate, long waitedMillis) {
     Task next = requireNonNull(pending.getAll().findFirst());
-    // A local slot is not worth the preemption of an older reducer.
-    if (next.getLocalHosts().stream().noneMatch(Host::hasHealthyWorker)
-        || !job.getFetchingReducers().isEmpty()) {
+    if (next.getLocalHosts().stream().noneMatch(Host::hasHealthyWorker)) {
       return true;
     }
     double typicalMillis = (double) stage.getDurations().getTypicalMillis();

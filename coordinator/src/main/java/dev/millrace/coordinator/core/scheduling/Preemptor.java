@@ -15,15 +15,11 @@ import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.recovery.WorkerRanking;
 import dev.millrace.coordinator.core.state.LogicalClock;
-import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -41,11 +37,6 @@ final class Preemptor {
   private static final long SMALL_JOB_TIMEOUT_MILLIS = 30;
   private static final long FAIR_SHARE_TIMEOUT_MILLIS = 5_000;
   private static final long QUEUE_TIMEOUT_MILLIS = 5_000;
-
-  // The limit on the running repeated maps that displace their job's reducers at any cost.
-  private static final double MAX_DISPLACED_SLOT_FRACTION = 0.25;
-  private static final int MIN_DISPLACEMENT_LIMIT = 4;
-  private static final long MAX_REFETCHED_BYTES_PER_SLOT = 32 << 20;
 
   /** Small jobs of its rank leave a task alone once it has been preempted this often. */
   private static final int MAX_PREEMPTIONS_FOR_SMALL_JOBS = 2;
@@ -78,32 +69,14 @@ final class Preemptor {
   }
 
   /**
-   * Unblocks the queue of {@code worker}. A head that has waited long for several slots moves to
-   * another worker. If a map is queued and the head needs the slots of reducers that wait for maps,
-   * the lowest in rank of the head and those reducers is cancelled.
+   * Cancels what is queued at {@code worker} if the slots that it was to borrow are in use, or if
+   * it has waited long for several slots and need not.
    */
   void checkWorkerQueue(Worker worker) {
-    List<Assignment> running = graph.listAssignments(worker);
-    Assignment head = running.stream().filter(Assignment::isQueued).findFirst().orElse(null);
-    if (head == null) {
-      return;
-    }
-    List<Assignment> blocked =
-        running.stream()
-            .filter(other -> other.equals(head) || (!other.isQueued() && isWaitingForMaps(other)))
-            .toList();
-    if (head.getSlotCount() > 1
-        && clock.getActiveMillis() - head.getStartMillis() > QUEUE_TIMEOUT_MILLIS
-        && (canStartElsewhere(head)
-            || head.listRunningMembers().getFirst().getTask().requiresOtherWorker())) {
-      graph.cancelAssignment(head, AttemptState.CANCELLED, "It may start sooner elsewhere");
-    } else if (countSlots(blocked) > worker.getSlotCount()
-        && running.stream().anyMatch(other -> other.isQueued() && other.getStage().isMap())) {
-      queue.updateEntries();
-      graph.cancelAssignment(
-          Collections.min(blocked, victimOrder),
-          AttemptState.PREEMPTED,
-          "A map was queued behind reducers that wait for maps");
+    for (Assignment queued : graph.listAssignments(worker)) {
+      if (queued.isQueued() && (queued.hasLostLender() || shouldMove(queued))) {
+        graph.cancelAssignment(queued, AttemptState.CANCELLED, "It may start sooner elsewhere");
+      }
     }
   }
 
@@ -111,31 +84,23 @@ final class Preemptor {
    * Frees all slots that one task of {@code entry} needs and returns that match, or returns null.
    */
   Placement.@Nullable Match tryPreempt(JobQueue.Entry entry, Placement placement) {
-    Job job = entry.job();
-    Predicate<Assignment> isDisplaceable = selectDisplaceableReducers(placement.getStage());
-    boolean displacesReducers =
-        !job.getFetchingReducers().isEmpty()
-            && isDisplaceable.test(job.getFetchingReducers().getLast().getAssignment());
-    if (!displacesReducers && !queue.hasAttemptsBelow(entry.demandRank()) && !isStarved(entry)) {
+    if (!queue.hasAttemptsBelow(entry.demandRank()) && !isStarved(entry)) {
       return null;
     }
     Predicate<Assignment> isVictim =
         other ->
             other.getSequence() < passStartSequence
-                && (other.getJob().equals(job)
-                    ? displacesReducers && isDisplaceable.test(other)
-                    : mayPreempt(entry, other));
+                && (other.getPartner() == null
+                    || other.getPartner().getSequence() < passStartSequence)
+                && !other.getJob().equals(entry.job())
+                && mayPreempt(entry, other);
     Function<Worker, Placement.@Nullable Match> probe =
         worker -> tryPreemptOn(worker, placement, isVictim);
-    List<SequencedSet<Attempt>> candidates = new ArrayList<>(listCandidates(entry, isVictim));
-    if (displacesReducers) {
-      candidates.add(job.getFetchingReducers());
-    }
+    List<Iterable<Assignment>> candidates = listCandidates(entry, isVictim);
     Placement.Match match =
         BoundedScan.findFirst(
             candidates,
-            set ->
-                BoundedScan.findFirst(set.reversed(), attempt -> probe.apply(attempt.getWorker())));
+            victims -> BoundedScan.findFirst(victims, victim -> probe.apply(victim.getWorker())));
     if (match != null || candidates.isEmpty()) {
       return match;
     }
@@ -150,14 +115,11 @@ final class Preemptor {
       }
     }
     return BoundedScan.findFirst(
-        displacesReducers
-            ? job.sampleWorkers()
-            : next.getLocalHosts().stream().flatMap(host -> host.getWorkers().stream()).toList(),
-        probe);
+        next.getLocalHosts().stream().flatMap(host -> host.getWorkers().stream()).toList(), probe);
   }
 
-  /** Lists sets of attempts, each in start order, whose youngest passes {@code isVictim}. */
-  private List<SequencedSet<Attempt>> listCandidates(
+  /** Lists collections of assignments, each with the youngest first, whose first is a victim. */
+  private List<Iterable<Assignment>> listCandidates(
       JobQueue.Entry entry, Predicate<Assignment> isVictim) {
     int starvedRank = entry.usesQuota() ? Integer.MAX_VALUE : entry.demandRank();
     int maxRank = isStarved(entry) ? starvedRank : entry.demandRank() - 1;
@@ -170,51 +132,58 @@ final class Preemptor {
         .flatMap(
             job ->
                 Stream.of(
-                    job.getFetchingReducers(),
-                    job.getMaps().getRunning(),
-                    job.getReduces().getRunning()))
-        .filter(set -> !set.isEmpty() && isVictim.test(set.getLast().getAssignment()))
-        .sorted(Comparator.comparing(set -> set.getLast().getAssignment(), victimOrder))
+                    job.getLenders().reversed(),
+                    viewYoungestFirst(job.getMaps()),
+                    viewYoungestFirst(job.getReduces())))
+        .filter(victims -> victims.iterator().hasNext() && isVictim.test(victims.iterator().next()))
+        .sorted(Comparator.comparing(victims -> victims.iterator().next(), victimOrder))
         .limit(MAX_SCANNED_LISTS)
         .toList();
+  }
+
+  private static Iterable<Assignment> viewYoungestFirst(Stage stage) {
+    return () -> stage.getRunning().reversed().stream().map(Attempt::getAssignment).iterator();
   }
 
   private Placement.@Nullable Match tryPreemptOn(
       Worker worker, Placement placement, Predicate<Assignment> isVictim) {
     Job job = placement.getStage().getJob();
+    StorageProbes probes = job.getAttachment(STORAGE_PROBES);
+    JobWorker jobWorker = job.findJobWorker(worker);
+    if (!probes.allowsPreemption(job, worker, clock.getActiveMillis())
+        || (jobWorker != null && jobWorker.isExcluded() && !job.excludesAllWorkers(cluster))) {
+      return null;
+    }
     // Queued assignments count too, because the worker would give the freed slots to them.
     List<Assignment> running = graph.listAssignments(worker);
     int missingCount = countSlots(running) + job.countSlots(worker) - worker.getSlotCount();
-    StorageProbes probes = job.getAttachment(STORAGE_PROBES);
-    JobWorker jobWorker = job.findJobWorker(worker);
-    boolean preemptsOtherJobs =
-        probes.allowsPreemption(job, worker, clock.getActiveMillis())
-            && (jobWorker == null || !jobWorker.isExcluded() || job.excludesAllWorkers(cluster));
     List<Assignment> victims =
         running.stream()
-            .filter(other -> preemptsOtherJobs || other.getJob().equals(job))
             .filter(other -> other.getSlotCount() > 0 && isVictim.test(other))
             .sorted(victimOrder)
             .toList();
-    // A map displaces its own reducer even if it then has to queue, or both could wait for ever.
-    boolean isUseful =
-        countSlots(victims) >= Math.max(1, missingCount)
-            || victims.stream().anyMatch(victim -> victim.getJob().equals(job));
-    Placement.Match match = isUseful ? placement.matchWorker(worker) : null;
-    if (match != null && preemptsOtherJobs) {
+    Placement.Match match =
+        countSlots(victims) >= Math.max(1, missingCount) ? placement.matchWorker(worker) : null;
+    if (match != null) {
       probes.recordPreemption(job, clock.getActiveMillis());
     }
     for (int index = 0; match != null && missingCount > 0 && index < victims.size(); index++) {
-      missingCount -= victims.get(index).getSlotCount();
-      for (Attempt member : victims.get(index).listRunningMembers()) {
-        member.getJob().getAttachment(PREEMPTION_COUNTS).merge(member.getTask(), 1, Integer::sum);
+      Assignment victim = victims.get(index);
+      missingCount -= victim.getSlotCount();
+      if (victim.getPartner() != null) {
+        preemptAssignment(victim.getPartner(), job);
       }
-      graph.cancelAssignment(
-          victims.get(index),
-          AttemptState.PREEMPTED,
-          "The slot went to job " + job.getLedger().getId());
+      preemptAssignment(victim, job);
     }
     return match;
+  }
+
+  private void preemptAssignment(Assignment victim, Job successor) {
+    for (Attempt member : victim.listRunningMembers()) {
+      member.getJob().getAttachment(PREEMPTION_COUNTS).merge(member.getTask(), 1, Integer::sum);
+    }
+    graph.cancelAssignment(
+        victim, AttemptState.PREEMPTED, "The slot went to job " + successor.getLedger().getId());
   }
 
   /** Requires a {@code victim} of another job. */
@@ -269,9 +238,18 @@ final class Preemptor {
             >= (entry.job().isSmall() ? SMALL_JOB_TIMEOUT_MILLIS : FAIR_SHARE_TIMEOUT_MILLIS);
   }
 
+  private boolean shouldMove(Assignment queued) {
+    return queued.getSlotCount() > 1
+        && clock.getActiveMillis() - queued.getStartMillis() > QUEUE_TIMEOUT_MILLIS
+        && (canStartElsewhere(queued)
+            || queued.listRunningMembers().getFirst().getTask().requiresOtherWorker()
+            || graph.listAssignments(queued.getWorker()).stream()
+                .anyMatch(Preemptor::isWaitingForMaps));
+  }
+
   private boolean canStartElsewhere(Assignment queued) {
     Job job = queued.getJob();
-    return (queued.getStage().isMap() && !job.getFetchingReducers().isEmpty())
+    return (queued.getStage().isMap() && !job.getLenders().isEmpty())
         || cluster
                 .getIdleWorkers()
                 .scanHealthyWorkers(
@@ -290,46 +268,13 @@ final class Preemptor {
 
   private int getRank(Assignment assignment) {
     JobQueue.Entry holder = requireNonNull(queue.findEntry(assignment.getJob()));
-    return holder.waitingCount() > 0 && assignment.isFetching()
+    return holder.waitingCount() > 0 && assignment.getPartner() == null && assignment.isFetching()
         ? holder.waitingRank()
         : holder.getRank();
   }
 
-  /**
-   * Selects the reducers whose slots a map of their own job may take: any fetching one if the
-   * shuffle is small or few repeated maps run, and otherwise only one that has fetched briefly. A
-   * displaced group restarts as the youngest, so the older groups keep what they have fetched.
-   */
-  private Predicate<Assignment> selectDisplaceableReducers(Stage stage) {
-    Job job = stage.getJob();
-    if (!stage.isMap() || job.getFetchingReducers().isEmpty()) {
-      return _ -> false;
-    }
-    int assignmentCount = stage.getAssignmentCount() + job.getReduces().getAssignmentCount();
-    long repeatedMapCount =
-        stage.getRunning().stream()
-            .filter(map -> map.getReason() != AttemptReason.FIRST && !map.isStraggling())
-            .count();
-    long shuffleBytes = job.estimatePartitionBytes() * job.getReduces().getTaskCount();
-    return shuffleBytes <= MAX_REFETCHED_BYTES_PER_SLOT * cluster.getHealthySlotCount()
-            || repeatedMapCount
-                < Math.max(MIN_DISPLACEMENT_LIMIT, MAX_DISPLACED_SLOT_FRACTION * assignmentCount)
-        ? Assignment::isFetching
-        : this::hasFetchedBriefly;
-  }
-
-  /** Returns whether {@code reducers} has been fetching for less time than a map takes. */
-  private boolean hasFetchedBriefly(Assignment reducers) {
-    long mapMillis = reducers.getJob().getMaps().getDurations().getTypicalMillis();
-    return reducers.listRunningMembers().stream()
-        .anyMatch(
-            member ->
-                member.isFetching()
-                    && member.getProgress().getStepMillis(clock.getActiveMillis()) < mapMillis);
-  }
-
   private static boolean isWaitingForMaps(Assignment assignment) {
-    return assignment.getJob().countAwaitedMaps() > 0 && assignment.isFetching();
+    return assignment.getJob().countAwaitedMaps() > 0 && assignment.canLendSlots();
   }
 
   private static int countSlots(List<Assignment> assignments) {

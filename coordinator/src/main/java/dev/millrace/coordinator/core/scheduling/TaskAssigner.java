@@ -20,14 +20,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The scheduling pass, which gives slots to jobs in the order of the {@link JobQueue}. */
 final class TaskAssigner {
   /** A pass that follows an event gives up after this many jobs that cannot use a slot. */
   private static final int MAX_SKIPPED_JOBS = 8;
-
-  private static final double MAX_WAITING_REDUCER_SLOT_FRACTION = 0.9;
 
   private static final double MAX_SURPLUS_SLOT_FRACTION = 0.1;
 
@@ -113,6 +112,22 @@ final class TaskAssigner {
     }
     skippedJobs.stream().filter(job -> !job.isRemoved()).forEach(queue::onJobChanged);
     sendAheadCandidates.clear();
+    // A borrowed slot is due to no other job, so the order of the queue does not apply.
+    for (Job job : queue.listBorrowingJobs()) {
+      job.runIsolated(() -> borrowSlots(job));
+    }
+  }
+
+  private void borrowSlots(Job job) {
+    while (job.canBorrowSlots()) {
+      Placement placement = createPlacement(job.getMaps(), true);
+      Placement.Match match = placement.findLenderMatch();
+      if (match == null) {
+        queue.getState(job).localityWait().setRunning(true);
+        return;
+      }
+      startMatch(requireNonNull(queue.findEntry(job)), placement, match);
+    }
   }
 
   private boolean tryStartIsolated(JobQueue.Entry entry, boolean isFirstInLine) {
@@ -122,9 +137,7 @@ final class TaskAssigner {
   private boolean tryStartAttempt(JobQueue.Entry entry, boolean isFirstInLine) {
     Job job = entry.job();
     Stage stage = requireNonNull(job.findRunnableStage());
-    if (exceedsWaitingReducerLimit(entry)
-        || isFirstWaveFull(job.getMaps())
-        || tailGuard.blocksStage(stage)) {
+    if (isFirstWaveFull(job.getMaps()) || tailGuard.blocksStage(stage)) {
       entry.state().slotWait().restart();
       return false;
     }
@@ -184,13 +197,6 @@ final class TaskAssigner {
   private static int countMissingSlots(Job job, Worker worker) {
     return job.countSlots(worker)
         - Math.max(0, worker.getSlotCount() - worker.getAssignedSlotCount());
-  }
-
-  private boolean exceedsWaitingReducerLimit(JobQueue.Entry entry) {
-    return !entry.isRunnable()
-        && entry.job().isOutputMissing()
-        && queue.countWaitingReducers() + 1
-            > MAX_WAITING_REDUCER_SLOT_FRACTION * cluster.getSlotCount();
   }
 
   /**
@@ -261,7 +267,7 @@ final class TaskAssigner {
   }
 
   /**
-   * Starts a task if an idle worker has all the slots that it needs, and otherwise preempts.
+   * Starts a task if it can have or borrow all the slots that it needs, and otherwise preempts.
    * Failing that, the job that is first in line reserves them by queuing its task at the idle
    * worker.
    */
@@ -270,6 +276,11 @@ final class TaskAssigner {
     boolean hasLowerRank = queue.hasAttemptsBelow(entry.demandRank());
     boolean canStart =
         idleMatch != null && Placement.hasEnoughFreeSlots(entry.job(), idleMatch.worker());
+    Placement.Match lenderMatch = canStart ? null : placement.findLenderMatch();
+    if (lenderMatch != null) {
+      idleMatch = lenderMatch;
+      canStart = true;
+    }
     Placement.Match preempted = canStart ? null : preemptor.tryPreempt(entry, placement);
     // A task that requires another worker stays pending, so that it can take an extra slot.
     boolean reserves =
@@ -294,11 +305,16 @@ final class TaskAssigner {
     Worker worker = match.worker();
     boolean hasBacklog = stage.getPending().size() >= cluster.getSlotCount();
     Task task = match.task();
-    startAssignment(
-        PartitionGrouper.formGroup(
-            task, worker, cluster, other -> placement.getFilter().allowsTask(other, worker)),
-        worker,
-        StartAttempt.newBuilder());
+    if (stage.isMap()
+        && Placement.hasEnoughFreeSlots(entry.job(), worker)
+        && PartitionGrouper.areReducersDue(entry.job(), worker, cluster)) {
+      Placement reducers = createPlacement(entry.job().getReduces(), false);
+      Placement.Match lender = reducers.matchWorker(worker);
+      if (lender != null) {
+        startGroup(reducers, lender);
+      }
+    }
+    startGroup(placement, match);
 
     if (cluster.hasComparableHosts()) {
       tailGuard.onAttemptStarted(entry.job(), entry.state().age().getElapsedMillis());
@@ -307,6 +323,15 @@ final class TaskAssigner {
     if (hasBacklog && task.getLocalHosts().contains(worker.getHost())) {
       entry.state().localityWait().setRunning(false);
     }
+  }
+
+  private void startGroup(Placement placement, Placement.Match match) {
+    Worker worker = match.worker();
+    Predicate<Task> filter = task -> placement.getFilter().allowsTask(task, worker);
+    startAssignment(
+        PartitionGrouper.formGroup(match.task(), worker, cluster, filter),
+        worker,
+        StartAttempt.newBuilder());
   }
 
   private void startAssignment(List<Task> tasks, Worker worker, StartAttempt.Builder hints) {
@@ -346,7 +371,9 @@ final class TaskAssigner {
 
   /** Returns whether more of the worker's maps are about to end than attempts wait there. */
   private boolean hasEndingMap(Worker worker, Stage stage) {
-    if (!worker.isHealthy() || worker.hasFreeSlot()) {
+    if (!worker.isHealthy()
+        || worker.hasFreeSlot()
+        || PartitionGrouper.areReducersDue(stage.getJob(), worker, cluster)) {
       return false;
     }
     long typicalMillis = stage.getDurations().getTypicalMillis();

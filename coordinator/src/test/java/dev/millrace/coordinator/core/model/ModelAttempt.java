@@ -60,6 +60,11 @@ final class ModelAttempt {
   /** The members of its partition group that have not ended. Only the first one advances. */
   final List<ModelAttempt> group;
 
+  boolean hasSlot;
+
+  /** The map that runs in its slot, and keeps it from reducing. */
+  @Nullable ModelAttempt borrower;
+
   private final ModelCluster cluster;
   private final ModelWorker worker;
   private final ModelJob job;
@@ -127,7 +132,10 @@ final class ModelAttempt {
     if (phase == AttemptPhase.FETCHING) {
       fetchMillis = elapsedMillis;
       advanceFetches(stepMillis);
-      phase = fetchedMaps.cardinality() == job.mapCount ? AttemptPhase.REDUCING : phase;
+      phase =
+          fetchedMaps.cardinality() == job.mapCount && borrower == null
+              ? AttemptPhase.REDUCING
+              : phase;
     } else if (phase != AttemptPhase.FINISHING) {
       double transferredFraction =
           isMap()
@@ -158,6 +166,8 @@ final class ModelAttempt {
 
   /** Continues the group's fetch after its previous member has ended. */
   void continueAfter(ModelAttempt previous) {
+    hasSlot = previous.hasSlot;
+    borrower = previous.borrower;
     rangeSegmentBytes = previous.rangeSegmentBytes;
     fetchedMaps.or(previous.fetchedMaps);
     fetches.putAll(previous.fetches);
@@ -166,6 +176,15 @@ final class ModelAttempt {
     fingerprint = previous.fingerprint;
     frozenMillis = previous.frozenMillis;
     phase = previous.phase == AttemptPhase.FETCHING ? AttemptPhase.FETCHING : AttemptPhase.REDUCING;
+  }
+
+  boolean canLendTo(ModelAttempt other) {
+    return hasSlot
+        && phase == AttemptPhase.FETCHING
+        && borrower == null
+        && !isFrozen()
+        && other.isMap()
+        && other.job.equals(job);
   }
 
   void setReplicaHosts(List<String> hosts) {
@@ -275,6 +294,7 @@ final class ModelAttempt {
             .setAttempt(id)
             .setResult(result)
             .setElapsedMillis(elapsedMillis)
+            .setHasSharedExecutor(worker.hasSharedExecutor())
             .setBlockedNanos((long) (blockedMillis * 1e6))
             .setComputeNanos((long) (computeMillis * 1e6))
             .addAllTransfers(listReads());

@@ -432,25 +432,43 @@ public final class ModelWorker {
                     .setFile(command.getFile().toBuilder().setLength(length))));
   }
 
+  /** Gives slots in arrival order. A map that finds none borrows those of fetching reducers. */
   private List<ModelAttempt> listRunningAttempts() {
-    List<ModelAttempt> running = new ArrayList<>();
+    List<ModelAttempt> groups =
+        attempts.stream().filter(attempt -> attempt.group.getFirst().equals(attempt)).toList();
     int freeCount = slotCount;
-    for (ModelAttempt attempt : attempts) {
-      if (!attempt.group.getFirst().equals(attempt)) {
-        continue;
+    for (ModelAttempt attempt : groups) {
+      if (attempt.borrower != null && !attempts.contains(attempt.borrower)) {
+        attempt.borrower = null;
       }
-      if (attempt.usesExtraSlot) {
-        running.add(attempt);
-        continue;
-      }
-      freeCount -=
-          TaskSlots.countSlots(
-              cluster.getJob(attempt.id.getJob()).request.getTaskMemoryBytes(), SLOT_MEMORY_BYTES);
-      if (freeCount >= 0) {
-        running.add(attempt);
+      if (attempt.hasSlot && groups.stream().noneMatch(other -> attempt.equals(other.borrower))) {
+        freeCount -= countSlots(attempt);
       }
     }
-    return running;
+    for (ModelAttempt attempt : groups) {
+      if (attempt.hasSlot) {
+        continue;
+      }
+      attempt.hasSlot = attempt.usesExtraSlot || countSlots(attempt) <= freeCount;
+      ModelAttempt lender =
+          groups.stream().filter(other -> other.canLendTo(attempt)).findFirst().orElse(null);
+      if (!attempt.hasSlot && lender != null) {
+        attempt.hasSlot = true;
+        lender.borrower = attempt;
+      } else {
+        freeCount -= countSlots(attempt);
+      }
+    }
+    return groups.stream().filter(attempt -> attempt.hasSlot).toList();
+  }
+
+  private int countSlots(ModelAttempt attempt) {
+    long memoryBytes = cluster.getJob(attempt.id.getJob()).request.getTaskMemoryBytes();
+    return attempt.usesExtraSlot ? 0 : TaskSlots.countSlots(memoryBytes, SLOT_MEMORY_BYTES);
+  }
+
+  boolean hasSharedExecutor() {
+    return slotCount > 1;
   }
 
   private List<AttemptGroup> listGroups() {
