@@ -161,7 +161,7 @@ class FederationTest {
       router.mkdirs(target);
       router.setXAttr(source, "user.retention", new byte[] {7});
 
-      HdfsReplacement.copyDirectoryAttributes(router, source, target);
+      new HdfsReplacement(router, new HdfsClient(router)).copyDirectoryAttributes(source, target);
 
       assertThat(router.getXAttr(target, "user.retention")).containsExactly(7);
     }

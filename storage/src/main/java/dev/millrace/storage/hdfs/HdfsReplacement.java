@@ -19,11 +19,9 @@ import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.security.AccessControlException;
 
 /** The NameNode calls that only the replacement of an output needs. */
-final class HdfsReplacement {
-  private HdfsReplacement() {}
+record HdfsReplacement(DistributedFileSystem fileSystem, HdfsClient client) {
 
-  static boolean canDeleteEntries(
-      DistributedFileSystem fileSystem, HdfsClient client, Path directory) throws IOException {
+  boolean canDeleteEntries(Path directory) throws IOException {
     try {
       fileSystem.access(directory, FsAction.ALL);
     } catch (AccessControlException _) {
@@ -45,8 +43,7 @@ final class HdfsReplacement {
   }
 
   /** The caller has write access to the parent of {@code directory}. */
-  static void checkMovable(DistributedFileSystem fileSystem, HdfsClient client, Path directory)
-      throws IOException {
+  void checkMovable(Path directory) throws IOException {
     Path parent = directory.getParent();
     if (fileSystem.getFileStatus(parent).getPermission().getStickyBit()
         && !client.hasOwnerRights(directory.toUri().getPath())
@@ -55,8 +52,7 @@ final class HdfsReplacement {
     }
   }
 
-  static void copyReplication(DistributedFileSystem fileSystem, Path source, Path target)
-      throws IOException {
+  void copyReplication(Path source, Path target) throws IOException {
     var expected = (HdfsFileStatus) fileSystem.getFileStatus(source);
     var actual = (HdfsFileStatus) fileSystem.getFileStatus(target);
     // A file has LAZY_PERSIST from its creation, or never.
@@ -88,9 +84,8 @@ final class HdfsReplacement {
     }
   }
 
-  static void copyDirectoryAttributes(DistributedFileSystem fileSystem, Path source, Path target)
-      throws IOException {
-    for (Map.Entry<String, byte[]> attribute : readAttributes(fileSystem, source).entrySet()) {
+  void copyDirectoryAttributes(Path source, Path target) throws IOException {
+    for (Map.Entry<String, byte[]> attribute : readAttributes(source).entrySet()) {
       if (attribute.getKey().startsWith("user.")) {
         fileSystem.setXAttr(target, attribute.getKey(), attribute.getValue());
       }
@@ -117,8 +112,7 @@ final class HdfsReplacement {
     }
   }
 
-  private static Map<String, byte[]> readAttributes(DistributedFileSystem fileSystem, Path path)
-      throws IOException {
+  private Map<String, byte[]> readAttributes(Path path) throws IOException {
     try {
       return fileSystem.getXAttrs(path);
     } catch (RemoteException e) {

@@ -56,6 +56,7 @@ import org.apache.hadoop.util.DataChecksum;
 public final class HdfsStorage implements FileSystem {
 
   private final InlineFiles inlineFiles;
+  private final HdfsReplacement replacement;
   private final DistributedFileSystem fileSystem;
   private final HdfsClient client;
   private final Configuration site;
@@ -68,6 +69,7 @@ public final class HdfsStorage implements FileSystem {
     this.fileSystem = fileSystem;
     client = new HdfsClient(fileSystem);
     inlineFiles = new InlineFiles(this, client);
+    replacement = new HdfsReplacement(fileSystem, client);
     inputFiles = new HdfsInputFiles(this, client);
     outputFiles = new HdfsOutputFiles(fileSystem, client, inputFiles, site);
     this.site = site;
@@ -286,24 +288,18 @@ public final class HdfsStorage implements FileSystem {
   @Override
   public void checkMovable(StoragePath directory, StoragePath occupiedPath)
       throws StorageException {
-    runHadoop(
-        directory, () -> HdfsReplacement.checkMovable(fileSystem, client, toHadoopPath(directory)));
+    runHadoop(directory, () -> replacement.checkMovable(toHadoopPath(directory)));
   }
 
   @Override
   public boolean canDeleteEntries(StoragePath directory) throws StorageException {
-    return callHadoop(
-        directory,
-        () -> HdfsReplacement.canDeleteEntries(fileSystem, client, toHadoopPath(directory)));
+    return callHadoop(directory, () -> replacement.canDeleteEntries(toHadoopPath(directory)));
   }
 
   @Override
   public void copyReplication(StoragePath source, StoragePath target) throws StorageException {
     runHadoop(
-        source,
-        () ->
-            HdfsReplacement.copyReplication(
-                fileSystem, toHadoopPath(source), toHadoopPath(target)));
+        source, () -> replacement.copyReplication(toHadoopPath(source), toHadoopPath(target)));
   }
 
   @Override
@@ -311,9 +307,7 @@ public final class HdfsStorage implements FileSystem {
       throws StorageException {
     runHadoop(
         source,
-        () ->
-            HdfsReplacement.copyDirectoryAttributes(
-                fileSystem, toHadoopPath(source), toHadoopPath(target)));
+        () -> replacement.copyDirectoryAttributes(toHadoopPath(source), toHadoopPath(target)));
   }
 
   @Override
@@ -339,9 +333,7 @@ public final class HdfsStorage implements FileSystem {
 
   @Override
   public byte[] readInlineFile(StoragePath file) throws StorageException {
-    return findStatus(file).orElseThrow(() -> new PathNotFoundException(file)).isDirectory()
-        ? inlineFiles.readFile(file)
-        : readFile(file);
+    return getStatus(file).isDirectory() ? inlineFiles.readFile(file) : readFile(file);
   }
 
   @Override
