@@ -24,11 +24,13 @@ from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.parse import quote
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "cpu"))
 
 import duckdb
 from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.table import DataScan
 
 import job
 import node
@@ -43,6 +45,12 @@ RECLAIM_FRACTIONS = (0.25, 0.5, 0.75)
 DIGEST = "SELECT count(*), sum(hash(concat_ws('|', campaign_id, epoch(hour), event_count, cost, highest_price))) FROM ({})"
 EXPECTED_BILL = """SELECT campaign_id, hour, count(*) event_count, sum(price) AS cost, max(price) highest_price
   FROM (SELECT DISTINCT event_id, campaign_id, date_trunc('hour', event_time) AS hour, price FROM batches) GROUP BY 1, 2"""
+
+
+@dataclass(frozen=True)
+class Expected:
+    digest: list[int]
+    stored_bytes: int
 
 
 @dataclass(frozen=True)
@@ -98,24 +106,25 @@ def open_catalog(options: argparse.Namespace) -> RestCatalog:
     return RestCatalog("lake", **properties)
 
 
-def compute_digest(options: argparse.Namespace, table: str, query: str, *columns: str) -> list[int]:
-    """Returns the row count and the sum of the rows' hashes, for a query on the table's rows."""
+def compute_digest(scan: DataScan, query: str) -> list[int]:
+    """Returns the row count and the sum of the rows' hashes, for a query on the scanned batches."""
     with duckdb.connect() as database:
         database.execute("SET TimeZone = 'UTC'")
-        database.register("batches", open_catalog(options).load_table(f"ads.{table}").scan(selected_fields=columns).to_arrow_batch_reader())
+        database.register("batches", scan.to_arrow_batch_reader())
         return list(database.execute(DIGEST.format(query)).fetchone() or ())
 
 
-def load_expected_result(options: argparse.Namespace) -> dict[str, object]:
-    path = options.directory / "expected.json"
-    if not path.exists():
-        subprocess.run([options.launcher, "keys", "generate", "--dir", str(roles.get_key_directory(options))], check=True)
+def load_expected_result(options: argparse.Namespace) -> Expected:
+    subprocess.run([options.launcher, "keys", "generate", "--dir", str(roles.get_key_directory(options))], capture_output=True, check=True)
+    if not open_catalog(options).table_exists("ads.events"):
         with run_node(options, "proxy", cores=options.server_cores), run_cluster(options, "spark-master", "spark-worker"):
             job.generate_tables(options)
-        digest = compute_digest(options, "events", EXPECTED_BILL, "event_id", "campaign_id", "event_time", "price")
-        summary = open_catalog(options).load_table("ads.events").snapshots()[-1].summary
-        path.write_text(json.dumps({"digest": digest, "stored_bytes": int(summary["total-files-size"])}))
-    return dict(json.loads(path.read_text()))
+    path = options.directory / f"expected-{quote(options.where or 'all')}.json"
+    if not path.exists():
+        scan = open_catalog(options).load_table("ads.events").scan(options.where or "true", ("event_id", "campaign_id", "event_time", "price"))
+        stored_bytes = sum(task.file.file_size_in_bytes for task in scan.plan_files())
+        path.write_text(json.dumps({"digest": compute_digest(scan, EXPECTED_BILL), "stored_bytes": stored_bytes}))
+    return Expected(**json.loads(path.read_text()))
 
 
 def read_cluster_cpu_seconds(node_ids: Sequence[int], engine: job.Millrace | job.Spark) -> float:
@@ -212,16 +221,17 @@ def format_series(values: list[float]) -> str:
     return f"{statistics.median(values):.1f} ({min(values):.1f}-{max(values):.1f})"
 
 
-def compare_engines(options: argparse.Namespace, expected: dict[str, object]) -> None:
+def compare_engines(options: argparse.Namespace, expected: Expected) -> None:
     results: dict[str, list[Measurement]] = {}
-    stored_gigabytes = float(str(expected["stored_bytes"])) / 1e9
+    stored_gigabytes = expected.stored_bytes / 1e9
     healthy_times = options.reclaim or [None] * len(options.engines)
     for _ in range(options.runs):
         for name, healthy_seconds in zip(options.engines, healthy_times, strict=True):
             options.notice_seconds = options.notice_share * (healthy_seconds or 0)
             for index, (table, run) in enumerate(measure_engine(options, name, healthy_seconds)):
-                if (digest := compute_digest(options, table, "FROM batches", "*")) != expected["digest"]:
-                    sys.exit(f"the output {table} of {name} has the digest {digest}, but DuckDB's is {expected['digest']}")
+                if (digest := compute_digest(open_catalog(options).load_table(f"ads.{table}").scan(), "FROM batches")) != expected.digest:
+                    sys.exit(f"the output {table} of {name} has the digest {digest}, but DuckDB's is {expected.digest}")
+                open_catalog(options).purge_table(f"ads.{table}")
                 label = f"{name} {'repeated' if index else 'first'}"
                 results.setdefault(label, []).append(run)
                 line = f"{label}: wall {run.wall_seconds:.1f} s, CPU {run.cpu_seconds:.1f} s, peak {run.peak_memory_bytes / 2**30:.1f} GiB"
@@ -255,7 +265,7 @@ def main() -> None:
     os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
     signal.signal(signal.SIGTERM, lambda _number, _frame: sys.exit("terminated"))
     with ExitStack() as stack:
-        for role in SERVER_PORTS:
+        for role in () if options.server_port else SERVER_PORTS:
             stack.enter_context(run_node(options, role, cores=options.server_cores))
         compare_engines(options, load_expected_result(options))
 

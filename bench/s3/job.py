@@ -28,7 +28,7 @@ UNRELATED_QUERY = "SELECT device, event_type, count(*) event_count, sum(price) c
 # unix_micros is not native, and date_trunc is 10% slower.
 DEDUP_QUERY = """SELECT campaign_id, CAST(hour_key AS TIMESTAMP) hour, count(*) event_count, sum(price) cost, max(price) highest_price
   FROM (SELECT DISTINCT event_id, campaign_id, CAST(event_time AS LONG) - CAST(event_time AS LONG) % 3600 hour_key, price
-    FROM lake.ads.events) GROUP BY campaign_id, hour_key SORT BY 1, 2"""
+    FROM lake.ads.events WHERE {predicate}) GROUP BY campaign_id, hour_key SORT BY 1, 2"""
 
 
 def select_events(event_count: int) -> str:
@@ -96,7 +96,8 @@ class Millrace:
         self.submit_job("FewKeys", "small", f"unrelated_{os.urandom(4).hex()}")
 
     def run_job(self, output_table: str) -> None:
-        self.submit_job("Dedup", "events", output_table, *self.options.run_option)
+        predicate = ["--where", self.options.where] if self.options.where else []
+        self.submit_job("Dedup", "events", output_table, *predicate, *self.options.run_option)
 
     def close(self) -> None:
         pass
@@ -106,6 +107,7 @@ class Spark:
     """A driver, which runs the statements of its stdin. Its executors have as much memory as Comet asks for."""
 
     def __init__(self, options: argparse.Namespace, *overrides: str) -> None:
+        self.options = options
         catalog = "spark.sql.catalog.lake"
         settings: dict[str, object] = {
             "spark.master": roles.get_spark_url(options),
@@ -172,7 +174,7 @@ class Spark:
         self.execute(f"CREATE TABLE lake.ads.unrelated_{os.urandom(4).hex()} USING iceberg AS {UNRELATED_QUERY}")
 
     def run_job(self, output_table: str) -> None:
-        self.execute(f"INSERT INTO lake.ads.{output_table} {DEDUP_QUERY}")
+        self.execute(f"INSERT INTO lake.ads.{output_table} {DEDUP_QUERY.format(predicate=self.options.where or 'true')}")
 
     def close(self) -> None:
         self.process.communicate()
@@ -180,7 +182,7 @@ class Spark:
 
 def generate_tables(options: argparse.Namespace) -> None:
     """Spark writes the events, and then deletes those of 1% of the users, with delete files."""
-    probe = f"http://{options.server_host}:{options.port + Port.FILER}/buckets/{roles.BUCKET}/probe"
+    probe = f"http://{options.server_host}:{(options.server_port or options.port) + Port.FILER}/buckets/{roles.BUCKET}/probe"
     send_request(probe, "creates the bucket", "PUT")
     overrides = ["spark.comet.enabled=false", "spark.memory.offHeap.enabled=false"]
     with closing(Spark(options, *overrides)) as spark:
@@ -195,6 +197,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--workers", type=int, default=1)
     parser.add_argument("--events", type=int, default=100_000_000)
     parser.add_argument("--format-version", choices="23", default="2", help="2 has position deletes, and 3 deletion vectors")
+    parser.add_argument("--where", help="selects partitions for a shorter run, such as 'arrival_hour < 6'")
     parser.add_argument("--run-option", action="append", default=[], metavar="--NAME=VALUE", help="for millrace run")
 
 

@@ -38,6 +38,7 @@ class Port(IntEnum):
 def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("directory", type=lambda path: Path(path).resolve(), help="for this machine's data, logs and keys")
     parser.add_argument("--port", type=int, default=14000)
+    parser.add_argument("--server-port", type=int, help="the --port of SeaweedFS and the catalog, if they run with another")
     parser.add_argument("--host", default="127.0.0.1", help="this machine's name")
     parser.add_argument("--bind-host", help="default: --host")
     parser.add_argument("--server-host", default="127.0.0.1", help="of the roles filer and catalog")
@@ -56,11 +57,11 @@ def get_key_directory(options: argparse.Namespace) -> Path:
 
 
 def get_catalog_url(options: argparse.Namespace) -> str:
-    return f"http://{options.server_host}:{options.port + Port.CATALOG}"
+    return f"http://{options.server_host}:{(options.server_port or options.port) + Port.CATALOG}"
 
 
 def get_gateway_url(options: argparse.Namespace) -> str:
-    return f"http://{options.gateway_host}:{options.port + Port.GATEWAY}"
+    return f"http://{options.gateway_host}:{(options.server_port or options.port) + Port.GATEWAY}"
 
 
 def get_proxy_url(options: argparse.Namespace) -> str:
@@ -134,7 +135,7 @@ def create_catalog_command(options: argparse.Namespace, directory: Path) -> list
 
 def create_proxy_command(options: argparse.Namespace, directory: Path) -> list[str]:
     java = [f"{os.environ['JAVA_HOME']}/bin/java", "-Xmx2g", "-cp", str(TARGET / "proxy.jar")]
-    addresses = [options.gateway_host, str(options.port + Port.GATEWAY), str(options.port + Port.PROXY)]
+    addresses = [options.gateway_host, str((options.server_port or options.port) + Port.GATEWAY), str(options.port + Port.PROXY)]
     faults = ["30", "1", "1"] if options.delays else ["0", "0", "0"]
     return [*java, "dev.millrace.testsupport.s3.FaultProxyMain", *addresses, str(directory), *faults]
 
