@@ -40,6 +40,7 @@ from roles import Port
 
 SERVER_PORTS = {"master": Port.MASTER, "volume": Port.VOLUME, "filer": Port.FILER, "gateway": Port.GATEWAY, "catalog": Port.CATALOG}
 ENGINE_PORTS = {"proxy": Port.PROXY, "coordinator": Port.COORDINATOR_HTTP, "spark-master": Port.SPARK_MASTER}
+CLEANUP_SECONDS = 2  # After a job, in which its CPU time and requests are still counted.
 RECLAIMED_SHARE = 0.3
 RECLAIM_FRACTIONS = (0.25, 0.5, 0.75)
 DIGEST = "SELECT count(*), sum(hash(concat_ws('|', campaign_id, epoch(hour), event_count, cost, highest_price))) FROM ({})"
@@ -184,7 +185,8 @@ def measure_job(
 ) -> tuple[str, Measurement]:
     """Returns the output table and the measurement. Reclaims workers if healthy_seconds is given."""
     table, ended = job.create_output_table(options, "bill"), threading.Event()
-    wait_until_idle(node_ids, engine)
+    if not options.cold:
+        wait_until_idle(node_ids, engine)
     control_profiler(options, node_ids, "start,event=ctimer,interval=2ms")
     start_cpu, start = read_cluster_cpu_seconds(node_ids, engine), time.time()
     if healthy_seconds:
@@ -193,9 +195,11 @@ def measure_job(
         engine.run_job(table)
     finally:
         ended.set()
-    end, cpu_seconds = time.time(), read_cluster_cpu_seconds(node_ids, engine) - start_cpu
+    end = time.time()
+    time.sleep(CLEANUP_SECONDS)
+    cpu_seconds = read_cluster_cpu_seconds(node_ids, engine) - start_cpu
     requests = [line.split() for line in (options.directory / "proxy/requests").read_text().splitlines()]
-    requests = sorted(fields for fields in requests if start <= int(fields[0]) / 1000 <= end)
+    requests = sorted(fields for fields in requests if start <= int(fields[0]) / 1000)
     control_profiler(options, node_ids, f"stop,collapsed,file={options.profile}/{table}-%p.txt")
     lines = (f"{int(fields[0]) / 1000 - start:.3f} {' '.join(fields[1:])}\n" for fields in requests)
     (options.directory / "last-requests.txt").write_text("".join(lines))
@@ -213,7 +217,8 @@ def measure_engine(options: argparse.Namespace, name: str, healthy_seconds: floa
         cluster_roles = ("spark-master", "spark-worker") if name == "spark" else ("coordinator", "worker")
         node_ids = stack.enter_context(run_cluster(options, *cluster_roles))
         engine = stack.enter_context(closing(job.Spark(options) if name == "spark" else job.Millrace(options)))
-        engine.run_unrelated_job()
+        if not options.cold:
+            engine.run_unrelated_job()
         return [measure_job(options, engine, node_ids, healthy_seconds) for _ in range(1 + options.repeats)]
 
 
@@ -254,6 +259,7 @@ def main() -> None:
     job.add_options(parser)
     parser.add_argument("--engines", nargs="*", help="spark, or launchers of Millrace; default: one of each")
     parser.add_argument("--server-cores", type=parse_cores, required=True, metavar="FIRST-LAST")
+    parser.add_argument("--cold", action="store_true", help="submit as the cluster starts, without the unrelated job")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--repeats", type=int, default=0, help="runs of the same job after each first job")
     parser.add_argument("--reclaim", type=float, nargs="+", metavar="SECONDS", help="each engine's healthy time; reclaims 30%% of the workers at each quarter of it")

@@ -139,6 +139,8 @@ class Spark:
             "spark.plugins": "org.apache.spark.CometPlugin",
             "spark.shuffle.manager": "org.apache.spark.sql.comet.execution.shuffle.CometShuffleManager",
             "spark.comet.explain.fallback.enabled": "true",
+            "spark.comet.batchSize": 32768,
+            "spark.comet.exec.aggregate.skipPartial.enabled": "true",
             "spark.comet.scan.icebergNative.dataFileConcurrencyLimit": 4,
             "spark.sql.extensions": "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions",
             catalog: "org.apache.iceberg.spark.SparkCatalog",

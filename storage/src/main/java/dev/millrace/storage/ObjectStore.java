@@ -14,6 +14,13 @@ public interface ObjectStore extends AutoCloseable {
   /** Returns the status of {@code path}, or empty if it does not exist. */
   Optional<FileStatus> findStatus(StoragePath path) throws StorageException;
 
+  /**
+   * Like {@link #findStatus}, for a file, inline file or marker. Flat keys then need no listing.
+   */
+  default Optional<FileStatus> findFile(StoragePath file) throws StorageException {
+    return findStatus(file);
+  }
+
   default FileStatus getStatus(StoragePath path) throws StorageException {
     return findStatus(path).orElseThrow(() -> new PathNotFoundException(path));
   }
@@ -49,6 +56,12 @@ public interface ObjectStore extends AutoCloseable {
   default PinnedFile openPinnedFile(InputFile file) throws StorageException {
     file.verifyUnchanged(this);
     return ranges -> new SequentialRangeStream(this, file.path(), ranges);
+  }
+
+  /** Opens a range of a file whose {@code length} is known, which saves S3 a request. */
+  default InputStream openRange(StoragePath file, long length, FileRange range)
+      throws StorageException {
+    return openPinnedFile(new InputFile(file, "", length, 0)).openRanges(List.of(range));
   }
 
   /**

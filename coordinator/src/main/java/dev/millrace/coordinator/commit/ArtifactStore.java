@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.millrace.protocol.log.LogPosition;
 import dev.millrace.protocol.security.Digests;
+import dev.millrace.storage.FileRange;
 import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.ObjectStore;
+import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageOutput;
@@ -88,7 +90,7 @@ public final class ArtifactStore {
   }
 
   private Optional<FileStatus> findEntry(StoragePath file) throws StorageException {
-    Optional<FileStatus> status = storage.findStatus(file);
+    Optional<FileStatus> status = storage.findFile(file);
     if (status.isPresent()) {
       return status;
     }
@@ -96,7 +98,7 @@ public final class ArtifactStore {
       adoptFile(predecessor.resolve(file.getName()));
     }
     synchronized (replacementLock) {
-      return storage.findStatus(file);
+      return storage.findFile(file);
     }
   }
 
@@ -109,7 +111,7 @@ public final class ArtifactStore {
     if (status.isEmpty()) {
       return status;
     }
-    try (InputStream input = openArtifact(status.get(), 0)) {
+    try (InputStream input = openArtifact(status.get(), 0, MAX_ARTIFACT_BYTES)) {
       return copyAndHash(input, OutputStream.nullOutputStream()).equals(sha256)
           ? status
           : Optional.empty();
@@ -122,10 +124,12 @@ public final class ArtifactStore {
     }
   }
 
-  /** Opens a file that {@link #findArtifact} has returned. */
-  public InputStream openArtifact(FileStatus file, long offset) throws StorageException {
+  /** Opens a file that {@link #findArtifact} has returned, to read up to {@code maxBytes}. */
+  public InputStream openArtifact(FileStatus file, long offset, long maxBytes)
+      throws StorageException {
     if (!file.isDirectory()) {
-      return storage.openFile(file.path(), offset);
+      var range = new FileRange(offset, Math.clamp(file.length() - offset, 0, maxBytes));
+      return storage.openRange(file.path(), file.length(), range);
     }
     byte[] content = readInlineArtifact(file);
     return new ByteArrayInputStream(content, Math.clamp(offset, 0, content.length), content.length);
@@ -176,7 +180,11 @@ public final class ArtifactStore {
     StoragePath temporary = directory.resolve(".upload-" + UUID.randomUUID());
     activeUploads.add(temporary.getName());
     try {
-      String actual = writeAndHash(content, temporary);
+      byte[] prefix = content.readNBytes(MAX_INLINE_BYTES + 1);
+      if (directory.isS3() && tryPublishWhole(sha256, prefix)) {
+        return;
+      }
+      String actual = writeAndHash(prefix, content, temporary);
       if (!actual.equals(sha256)) {
         throw new IllegalArgumentException(
             "Expected an artifact with SHA-256 " + sha256 + ", but received " + actual);
@@ -250,7 +258,7 @@ public final class ArtifactStore {
     StoragePath file = directory.resolve(sha256);
     StoragePath copy = file.resolve(BLOCK_COPY_NAME);
     try {
-      if (storage.findStatus(file).filter(FileStatus::isDirectory).isPresent()
+      if (storage.findFile(file).filter(FileStatus::isDirectory).isPresent()
           && !storage.exists(copy)) {
         storage.publishFile(copy, storage.readInlineFile(file));
       }
@@ -259,8 +267,22 @@ public final class ArtifactStore {
     }
   }
 
-  private String writeAndHash(InputStream content, StoragePath file) throws IOException {
-    byte[] prefix = content.readNBytes(MAX_INLINE_BYTES + 1);
+  /** Saves the eight requests of a temporary object, if {@code prefix} is a whole, new artifact. */
+  private boolean tryPublishWhole(String sha256, byte[] prefix) throws StorageException {
+    if (prefix.length > MAX_INLINE_BYTES
+        || !HexFormat.of().formatHex(Digests.createSha256().digest(prefix)).equals(sha256)) {
+      return false;
+    }
+    try {
+      storage.publishFile(retainArtifact(sha256), prefix);
+      return true;
+    } catch (PathExistsException _) {
+      return false;
+    }
+  }
+
+  private String writeAndHash(byte[] prefix, InputStream content, StoragePath file)
+      throws IOException {
     if (prefix.length <= MAX_INLINE_BYTES
         && inlineBytes.addAndGet(prefix.length) <= MAX_TOTAL_INLINE_BYTES) {
       storage.publishInlineFile(file, prefix);

@@ -73,7 +73,8 @@ final class ArtifactServer {
               ? artifacts.findIntactArtifact(sha256)
               : artifacts.findArtifact(sha256);
       if (file.isPresent()) {
-        try (InputStream input = artifacts.openArtifact(file.get(), request.getOffset())) {
+        try (InputStream input =
+            artifacts.openArtifact(file.get(), request.getOffset(), CHUNK_BYTES)) {
           chunk.setData(ByteString.copyFrom(input.readNBytes(CHUNK_BYTES)));
         }
       }

@@ -15,7 +15,7 @@ public final class UnreadableStorage {
     var files = new FileStorage();
     InvocationHandler handler =
         (_, method, arguments) -> {
-          if (method.getName().matches("openFile|readFile")) {
+          if (method.getName().matches("openFile|openRange|readFile")) {
             throw failure;
           }
           try {

@@ -42,7 +42,7 @@ class FlatStateDirectoryTest {
 
     assertThat(deposed.findArtifact(sha256)).isEmpty();
     try (InputStream input =
-        successor.openArtifact(successor.findArtifact(sha256).orElseThrow(), 0)) {
+        successor.openArtifact(successor.findArtifact(sha256).orElseThrow(), 0, Long.MAX_VALUE)) {
       assertThat(input.readAllBytes()).isEqualTo(content);
     }
     deleteAllArtifacts(successor);

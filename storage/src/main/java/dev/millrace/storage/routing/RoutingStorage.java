@@ -77,6 +77,11 @@ public final class RoutingStorage implements FileSystem {
   }
 
   @Override
+  public Optional<FileStatus> findFile(StoragePath file) throws StorageException {
+    return selectStore(file).findFile(file);
+  }
+
+  @Override
   public Optional<String> findIdentity(StoragePath directory) throws StorageException {
     return selectStorage(directory).findIdentity(directory);
   }

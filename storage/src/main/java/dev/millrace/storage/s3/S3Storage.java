@@ -56,11 +56,7 @@ public final class S3Storage implements ObjectStore {
   public Optional<FileStatus> findStatus(StoragePath path) throws StorageException {
     Optional<FileStatus> file;
     try {
-      file =
-          (path.isRoot() ? Optional.<HeadObjectResponse>empty() : findObject(path))
-              .map(
-                  head ->
-                      describeFile(path, head.eTag(), head.contentLength(), head.lastModified()));
+      file = path.isRoot() ? Optional.empty() : findFile(path);
     } catch (StorageException e) {
       // Under a policy for PREFIX/*, the key PREFIX and absent keys get 403, but listings work.
       if (!e.isPermissionDenied()) {
@@ -76,6 +72,12 @@ public final class S3Storage implements ObjectStore {
     return (file.isEmpty() || file.get().length() == 0) && isDirectory(path)
         ? Optional.of(describeDirectory(path))
         : file;
+  }
+
+  @Override
+  public Optional<FileStatus> findFile(StoragePath file) throws StorageException {
+    return findObject(file)
+        .map(head -> describeFile(file, head.eTag(), head.contentLength(), head.lastModified()));
   }
 
   /** Returns the entries in the order of their paths, and none if the directory is absent. */

@@ -1,5 +1,6 @@
 package dev.millrace.table.iceberg;
 
+import dev.millrace.storage.FileRange;
 import dev.millrace.storage.ObjectStore;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
@@ -171,7 +172,8 @@ record ParquetFooter(FileMetaData metadata) {
 
   private static byte[] readTail(ObjectStore storage, StoragePath file, long length, int tailBytes)
       throws StorageException {
-    try (InputStream input = storage.openFile(file, Math.max(0, length - tailBytes))) {
+    var tail = new FileRange(Math.max(0, length - tailBytes), Math.min(length, tailBytes));
+    try (InputStream input = storage.openRange(file, length, tail)) {
       return input.readNBytes(tailBytes);
     } catch (IOException e) {
       throw StorageException.wrap(file, e);

@@ -83,9 +83,9 @@ record TableStaging(FileSystem storage, StoragePath root) {
 
   Decision readDecision() throws StorageException {
     Optional<String> text = readIfPresent(DECISION_NAME);
-    boolean isFenced = text.isPresent() && storage.exists(root.resolve(FENCED_NAME));
+    boolean isFenced = text.isPresent() && storage.findFile(root.resolve(FENCED_NAME)).isPresent();
     // Last, because a deletion removes this first, and a new decision could follow it.
-    if (!storage.exists(root.resolve(PREPARED_NAME))) {
+    if (storage.findFile(root.resolve(PREPARED_NAME)).isEmpty()) {
       return new Decision.Missing();
     }
     if (text.isEmpty()) {
@@ -131,15 +131,15 @@ record TableStaging(FileSystem storage, StoragePath root) {
           .lines()
           .filter(line -> line.contains("\t"))
           .forEach(line -> kept.add(root.resolve(line.substring(0, line.indexOf('\t')))));
-      if (storage.exists(root.resolve(BAD_RECORDS_NAME)) || root.isS3()) {
+      if (root.isS3() || storage.exists(root.resolve(BAD_RECORDS_NAME))) {
         kept.add(root.resolve(BAD_RECORDS_NAME));
       }
     }
     deleteOthers(root, kept);
-    storage.deleteRecursively(root.resolve(PREPARED_NAME));
+    storage.deleteFile(root.resolve(PREPARED_NAME));
     for (FileStatus entry : listIfPresent(root)) {
       if (isMarker(entry)) {
-        storage.deleteRecursively(entry.path());
+        storage.deleteFile(entry.path());
       }
     }
     if (kept.isEmpty()) {

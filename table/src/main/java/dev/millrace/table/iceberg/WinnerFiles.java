@@ -23,6 +23,9 @@ final class WinnerFiles {
   /** Returns the names of the files that are missing or damaged. */
   static Set<String> listLostNames(
       FileSystem storage, StoragePath directory, List<StagedFile> files) throws StorageException {
+    if (files.isEmpty()) {
+      return Set.of();
+    }
     OutputListing listing = OutputListing.listOutput(storage, directory);
     Set<String> lostNames = new TreeSet<>();
     Map<String, FileChecksum> checksumsByName = new TreeMap<>();

@@ -63,7 +63,10 @@ final class StagingCleaner {
   void deleteStaging(JobSubmitted submission, StorageSequence storage) {
     JobKey job = submission.getJob();
     JobPlan plan = submission.getPlan();
-    waitersByJob.put(job, new ArrayList<>());
+    // On S3 the deletion takes a second or more, and no client moves a table's directory.
+    if (!plan.getStagingUri().startsWith("s3")) {
+      waitersByJob.put(job, new ArrayList<>());
+    }
     outbox.runWhenDurable(
         () -> clock.scheduleTimer(DELETION_WAIT_MILLIS, () -> releaseWaiters(job)));
     storage.runOperation(
