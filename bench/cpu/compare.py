@@ -19,7 +19,7 @@ from pathlib import Path
 
 import duckdb
 
-from engines import BENCH_DIRECTORY, Comet, DuckDb, Measurement, Millrace
+from engines import BENCH_DIRECTORY, Comet, DuckDb, Measurement, Millrace, ProcessPool
 from workloads import WORKLOADS, Workload
 
 
@@ -85,6 +85,8 @@ def compare_engines(name: str, options: argparse.Namespace, scratch: Path, peers
     for _ in range(options.runs):
         for label, peer in peers.items():
             measure_run(label, peer.run_job)
+        if options.pool and workload.job_file == "rollup.py":
+            measure_run("pool", ProcessPool(options.data).run_job)
         for index, command in enumerate(options.millrace or [str(BENCH_DIRECTORY.parent / "bin/millrace")]):
             with closing(Millrace(options.data, scratch, command, options.cluster_options, options.run_options)) as engine:
                 engine.run_unrelated_job(workload, output)
@@ -103,6 +105,7 @@ def main() -> None:
     parser.add_argument("--comet", action="store_true", help="also run Spark with Comet; see peers/comet/serve")
     parser.add_argument("--comet-option", action="append", default=[], metavar="-DNAME=VALUE")
     parser.add_argument("--off-loopback", action="store_true", help="compress and encrypt the shuffle, as between machines")
+    parser.add_argument("--pool", action="store_true", help="also run the workload python in a plain process pool")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--repeats", type=int, default=0, help="runs of the same job after each first job")
     parser.add_argument("--cluster-options", default="", help="for millrace cluster start")

@@ -5,6 +5,7 @@ import os
 import resource
 import shlex
 import subprocess
+import sys
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -97,6 +98,19 @@ class Comet:
         self.process.communicate()
 
 
+class ProcessPool:
+    """A Python job's functions in pool.py, with the interpreter that Millrace's tasks get."""
+
+    def __init__(self, data: Path) -> None:
+        self.data = data
+
+    def run_job(self, workload: Workload, output: Path) -> Measurement:
+        paths = BENCH_DIRECTORY / "cpu/pool.py", BENCH_DIRECTORY / "cpu/jobs" / workload.job_file, self.data / workload.input_name, output
+        start_cpu, start = sum(os.times()[2:4]), time.monotonic()
+        subprocess.run([sys.executable, *paths], check=True)
+        return Measurement(time.monotonic() - start, sum(os.times()[2:4]) - start_cpu)
+
+
 class Millrace:
     """A local cluster with default settings, and one worker that has a slot for each core."""
 
@@ -121,6 +135,7 @@ class Millrace:
             *("--cluster", str(self.directory), "--json"),
             *("--input", str(self.data / workload.input_name), "--output", str(output)),
             *(option.format(data=self.data) for option in workload.run_options),
+            *(("--python", sys.executable) if workload.job_file.endswith(".py") else ()),
             *options,
         )
 

@@ -63,4 +63,6 @@ WORKLOADS = {
     ),
     "small": Workload("Rollup.java", "small", ROLLUP, ROLLUP_TYPES),
     "python": Workload("rollup.py", "small", ROLLUP, ROLLUP_TYPES),
+    "python-aggregates": Workload("rollup_aggregates.py", "small", ROLLUP, ROLLUP_TYPES),
+    "python-batch": Workload("rollup_batch.py", "events", ROLLUP, ROLLUP_TYPES),
 }
