@@ -83,7 +83,9 @@ class BoundedMemoryTest {
         worker.createJob(
             1,
             PythonProgram.addColumns(
-                PythonProgram.createSettings("job.py", false), List.of("TEXT required " + column)));
+                PythonProgram.createSettings("job.py", false),
+                List.of("TEXT required " + column),
+                false));
     worker.addArtifact(
         builder,
         "job.py",

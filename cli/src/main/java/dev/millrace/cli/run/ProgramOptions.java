@@ -141,12 +141,9 @@ public final class ProgramOptions {
     requireJobKind("--class", className == null, "Java");
     String command = resolveInterpreter(files);
     PythonJobFile functions = PythonJobFile.inspectFile(source, command);
-    hasReduce = functions.hasReduce();
+    hasReduce = functions.hasReducePhase();
     String name = source.getFileName().toString();
-    JobSettings settings =
-        PythonProgram.addColumns(
-            PythonProgram.createSettings(name, functions.hasCombine()), functions.columns());
-    settings = PythonProgram.addOutputColumns(settings, functions.outputColumns());
+    JobSettings settings = functions.settings();
     return createProgram(
         name,
         interpreter == null ? settings : PythonProgram.addInterpreter(settings, command),

@@ -4,15 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
+import dev.millrace.format.record.JobSettings;
 import dev.millrace.runtime.pipe.CommandRunner;
 import dev.millrace.runtime.python.PythonProgram;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Which optional functions a valid Python job defines, and the columns that it lists. */
-record PythonJobFile(
-    boolean hasCombine, boolean hasReduce, List<String> columns, List<String> outputColumns) {
+/** The settings that a valid Python job declares, and whether it has reduce or aggregates. */
+record PythonJobFile(JobSettings settings, boolean hasReducePhase) {
 
   /**
    * Checks the syntax and the signatures of {@code file} with {@code interpreter} or, if only the
@@ -30,11 +30,16 @@ record PythonJobFile(
         throw new CommandException(ExitCode.USAGE, output.strip());
       }
       List<String> names = output.lines().toList();
+      List<String> pairColumns = selectLines(names, "PAIR_COLUMNS ");
+      JobSettings settings =
+          PythonProgram.createSettings(file.getFileName().toString(), names.contains("combine"));
+      settings =
+          PythonProgram.addColumns(
+              settings, selectLines(names, "INPUT_COLUMNS "), !names.contains("map"));
+      settings = PythonProgram.addOutputColumns(settings, selectLines(names, "OUTPUT_COLUMNS "));
       return new PythonJobFile(
-          names.contains("combine"),
-          names.contains("reduce"),
-          selectLines(names, "INPUT_COLUMNS "),
-          selectLines(names, "OUTPUT_COLUMNS "));
+          PythonProgram.addAggregates(settings, pairColumns, names.contains("reduce")),
+          names.contains("reduce") || !pairColumns.isEmpty());
     } catch (IOException e) {
       if (!interpreter.equals(PythonProgram.DEFAULT_INTERPRETER)) {
         return inspectFile(file, PythonProgram.DEFAULT_INTERPRETER);

@@ -34,7 +34,7 @@ final class SubmissionDecoder {
           String.join(
               "|",
               "java\\.(class|libraries|confined|checks-keys)",
-              "python\\.(file|combine|columns|output-columns|interpreter)",
+              "python\\.(file|combine|(output-|pair-|batch-)?columns|writes-totals|interpreter)",
               "streaming\\.(mapper|combiner|reducer|mapKey|partitionKey|sortOrder|outputKey|outputSeparator|modes|unsortedOutput)",
               "command\\.archives",
               "input\\.(header|minRangeBytes|columns\\.\\d+)",

@@ -1,5 +1,6 @@
 package dev.millrace.runtime.pipe;
 
+import dev.millrace.format.record.ByteArrays;
 import dev.millrace.format.record.TaskFailure;
 import java.util.Arrays;
 
@@ -41,9 +42,18 @@ public final class ByteBlock {
   /** Appends four bytes, least significant first. */
   public void appendInt(int value) {
     reserveBytes(Integer.BYTES);
-    for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
-      bytes[length++] = (byte) (value >>> shift);
-    }
+    ByteArrays.setInt(bytes, length, value);
+    length += Integer.BYTES;
+  }
+
+  public void appendLong(long value) {
+    reserveBytes(Long.BYTES);
+    ByteArrays.setLong(bytes, length, value);
+    length += Long.BYTES;
+  }
+
+  public int getLastInt() {
+    return ByteArrays.getInt(bytes, length - Integer.BYTES);
   }
 
   public void removePrefix(int byteCount) {

@@ -162,6 +162,13 @@ public final class CommandRunner {
     installedPrograms.checkPrograms(command, variables, workingDirectory);
   }
 
+  /** Starts a process of the engine that may outlive the task. The caller must end it. */
+  public Process startHelperProcess(List<String> arguments) throws IOException {
+    return AddressLayout.startProcess(
+        createProcessBuilder(arguments, Map.of()).redirectError(ProcessBuilder.Redirect.DISCARD),
+        null);
+  }
+
   /** Describes a process with the task's working directory and environment. */
   public ProcessBuilder createProcessBuilder(
       List<String> arguments, Map<String, String> environment) {

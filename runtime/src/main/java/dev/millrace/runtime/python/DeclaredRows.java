@@ -2,7 +2,10 @@ package dev.millrace.runtime.python;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.millrace.api.Text;
+import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.Bytes;
+import dev.millrace.api.internal.Numbers;
 import dev.millrace.api.internal.Utf8;
 import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.encoding.EncodedColumn;
@@ -11,14 +14,21 @@ import dev.millrace.format.encoding.Encoders;
 import dev.millrace.format.encoding.RowBuffer;
 import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.RowSink;
+import dev.millrace.format.record.SortedRecords;
+import dev.millrace.format.record.TaskContext;
 import dev.millrace.format.record.TaskFailure;
 import dev.millrace.runtime.codec.TableSink;
 import dev.millrace.runtime.output.DeclaredColumns;
 import dev.millrace.runtime.output.OutputFormat;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the rows of a job that has {@code OUTPUT_COLUMNS}. {@code millrace_rows.py} sends each
@@ -26,8 +36,6 @@ import java.util.Locale;
  * table, the rows of any other Python job have columns of optional text.
  */
 final class DeclaredRows {
-  private static final int MICROS_PER_SECOND = 1_000_000;
-
   private final List<EncodedColumn> columns;
   private final List<EncodedColumn> textColumns = new ArrayList<>();
   private final RowSink sink;
@@ -60,6 +68,30 @@ final class DeclaredRows {
       }
     } catch (IllegalArgumentException e) {
       throw new TaskFailure(TaskFailure.Kind.USER_CODE, "Cannot write a row: " + e.getMessage(), e);
+    }
+    textRows.flushTo(sink);
+  }
+
+  /** Writes each key of {@code input} with its totals. */
+  void writeTotals(SortedRecords input, AggregatedPairs pairs, TaskContext context) {
+    for (; input.nextKey(); row.clear()) {
+      List<@Nullable Object> values = pairs.foldGroup(input);
+      try {
+        for (int index = 0; index < columns.size(); index++) {
+          int length = encodeObject(columns.get(index).type(), values.get(index), 0);
+          row.addColumn(columns.get(index), encoded.getBytes(), 0, length);
+        }
+        writeRow();
+      } catch (IllegalArgumentException e) {
+        throw new TaskFailure(
+            TaskFailure.Kind.USER_CODE,
+            "Cannot write the row %.200s: %s".formatted(values, e.getMessage()),
+            e);
+      }
+      context.checkCancelled();
+      if (textRows.isFull()) {
+        textRows.flushTo(sink);
+      }
     }
     textRows.flushTo(sink);
   }
@@ -140,18 +172,42 @@ final class DeclaredRows {
     if (type.kind() == DataType.Kind.TEXT || type.kind() == DataType.Kind.BYTES) {
       return Encoders.writeBytes(bytes, start, end, encoded, position);
     }
-    var text = new String(bytes, start, end - start, US_ASCII);
-    return switch (type.kind()) {
-      case DOUBLE -> Encoders.writeDouble(Double.parseDouble(text), encoded, position);
-      case DECIMAL -> Encoders.writeDecimal(new BigDecimal(text), encoded, position);
-      case INSTANT -> {
-        long epochMicros = Long.parseLong(text);
-        position =
-            Encoders.writeLong(Math.floorDiv(epochMicros, MICROS_PER_SECOND), encoded, position);
-        yield Encoders.writeLong(
-            1000L * Math.floorMod(epochMicros, MICROS_PER_SECOND), encoded, position);
-      }
-      default -> Encoders.writeLong(Long.parseLong(text), encoded, position);
+    Object value =
+        switch (type.kind()) {
+          case DOUBLE -> Double.parseDouble(new String(bytes, start, end - start, US_ASCII));
+          case DECIMAL -> new BigDecimal(new String(bytes, start, end - start, US_ASCII));
+          case INSTANT ->
+              Instant.EPOCH.plus(Numbers.parseLong(bytes, start, end), ChronoUnit.MICROS);
+          default -> Numbers.parseLong(bytes, start, end);
+        };
+    return encodeObject(type, value, position);
+  }
+
+  private int encodeObject(DataType type, @Nullable Object value, int position) {
+    if (type.kind() == DataType.Kind.OPTIONAL) {
+      position = Encoders.writeLong(value == null ? 0 : 1, encoded, position);
+      return encodeObject(type.getElementType(), value, position);
+    }
+    return switch (value) {
+      case null -> position;
+      case BigDecimal number -> Encoders.writeDecimal(number, encoded, position);
+      case BigInteger number when type.kind() == DataType.Kind.DECIMAL ->
+          Encoders.writeDecimal(new BigDecimal(number), encoded, position);
+      case BigInteger number when number.bitLength() >= Long.SIZE ->
+          throw new IllegalArgumentException(number + " exceeds 64 bits; declare it as a Decimal");
+      case Text text ->
+          Encoders.writeBytes(
+              TextAccess.getBytes(text),
+              TextAccess.getStart(text),
+              TextAccess.getEnd(text),
+              encoded,
+              position);
+      case byte[] bytes -> Encoders.writeBytes(bytes, 0, bytes.length, encoded, position);
+      case Instant time -> Encoders.writeInstant(time, encoded, position);
+      case Double number -> Encoders.writeDouble(number, encoded, position);
+      case LocalDate date -> Encoders.writeLong(date.toEpochDay(), encoded, position);
+      case Boolean flag -> Encoders.writeLong(flag ? 1 : 0, encoded, position);
+      default -> Encoders.writeLong(((Number) value).longValue(), encoded, position);
     };
   }
 

@@ -29,6 +29,7 @@ final class FrameReader implements PipeProtocol.Consumer {
   private final TaskContext context;
   private final JobParameters parameters;
   private final RecordSink records;
+  private final AggregatedPairs pairs;
   private final RowSink rows;
   private final DeclaredRows declaredRows;
   private final RecordBatch batch;
@@ -42,21 +43,24 @@ final class FrameReader implements PipeProtocol.Consumer {
   private long blankRowCount;
   private final InputTally headerTally = new InputTally();
 
-  FrameReader(TaskContext context, JobParameters parameters, RecordSink records) {
-    this(context, parameters, records, (_, _, _, _) -> {}, List.of());
+  FrameReader(
+      TaskContext context, JobParameters parameters, RecordSink records, AggregatedPairs pairs) {
+    this(context, parameters, records, pairs, (_, _, _, _) -> {}, List.of());
   }
 
   FrameReader(
       TaskContext context, JobParameters parameters, RowSink rows, List<String> outputColumns) {
-    this(context, parameters, _ -> {}, rows, outputColumns);
+    this(context, parameters, _ -> {}, new AggregatedPairs(List.of()), rows, outputColumns);
   }
 
   private FrameReader(
       TaskContext context,
       JobParameters parameters,
       RecordSink records,
+      AggregatedPairs pairs,
       RowSink rows,
       List<String> outputColumns) {
+    this.pairs = pairs;
     this.context = context;
     this.parameters = parameters;
     this.records = records;
@@ -66,7 +70,7 @@ final class FrameReader implements PipeProtocol.Consumer {
             outputColumns,
             rows,
             OutputOptions.fromSettings(context.getStage().settings()).format());
-    batch = new RecordBatch(context.getPartitionCount(), 0);
+    batch = new RecordBatch(context.getPartitionCount(), records.getLaneCount());
   }
 
   @Override
@@ -136,6 +140,13 @@ final class FrameReader implements PipeProtocol.Consumer {
           if (batch.isFull()) {
             batch.flushTo(records);
           }
+        }
+      }
+      case FrameType.PAIRS -> {
+        try {
+          pairs.writePairs(bytes, partStarts, batch, records);
+        } catch (IllegalArgumentException e) {
+          throw createFailure("Cannot aggregate a pair: " + e.getMessage());
         }
       }
       case FrameType.ROWS -> declaredRows.writeTextRows(bytes, partStarts);

@@ -14,6 +14,15 @@ final class FrameType {
   /** To Python: URI, path, and rows as {@link RowEncoder} pickles them. */
   static final byte COLUMNS = 'T';
 
+  /** To Python: URI, path, and the columns of a {@link TableEncoder}. */
+  static final byte TABLE = 'U';
+
+  /** To Python: a pickled list of tuples, each with a key's columns and its totals. */
+  static final byte TOTALS = 'X';
+
+  /** From Python: a 32-bit row count above 0, and a {@link ColumnVector} for each column. */
+  static final byte PAIRS = 'A';
+
   /** To Python: a key and some of its values. */
   static final byte VALUES = 'V';
 

@@ -65,6 +65,34 @@ final class FrameWriter {
     };
   }
 
+  PipeProtocol.Producer produceTables(TableEncoder encoder) {
+    return block -> {
+      writeParametersOnce(block);
+      String uri = encoder.readTable();
+      if (uri != null) {
+        addPaths(uri);
+        encoder.writeParts(this::addPart);
+        writeFrame(FrameType.TABLE, block);
+      }
+    };
+  }
+
+  PipeProtocol.Producer produceTotals(SortedRecords input, AggregatedPairs pairs) {
+    var pickle = new PickleWriter();
+    keyHasValues = input.nextKey();
+    return block -> {
+      writeParametersOnce(block);
+      if (keyHasValues) {
+        pickle.startList(List.of());
+        for (; keyHasValues && !pickle.isFull(); keyHasValues = input.nextKey()) {
+          pickle.writeTuple(pairs.foldGroup(input));
+        }
+        addPart(pickle.finishList());
+        writeFrame(FrameType.TOTALS, block);
+      }
+    };
+  }
+
   PipeProtocol.Producer produceGroups(SortedRecords input, Consumer<SortedRecords> keyListener) {
     return block -> {
       writeParametersOnce(block);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.api.Text;
 import dev.millrace.api.TextAccess;
+import dev.millrace.format.record.TaskFailure;
 import dev.millrace.runtime.pipe.ByteBlock;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -80,6 +81,20 @@ final class PickleWriter {
     output.truncate(length);
   }
 
+  boolean isFull() {
+    return output.isFull();
+  }
+
+  void writeTuple(List<@Nullable Object> values) {
+    startCollection();
+    try {
+      values.forEach(this::writeValue);
+    } catch (IllegalArgumentException e) {
+      throw new TaskFailure(TaskFailure.Kind.USER_CODE, "Cannot call reduce: " + e.getMessage(), e);
+    }
+    output.appendByte(TUPLE);
+  }
+
   void startCollection() {
     output.appendByte(MARK);
   }
@@ -100,8 +115,7 @@ final class PickleWriter {
     } else {
       output.appendByte(LONG4);
       output.appendInt(Long.BYTES);
-      output.appendInt((int) value);
-      output.appendInt((int) (value >> Integer.SIZE));
+      output.appendLong(value);
     }
   }
 
@@ -147,10 +161,8 @@ final class PickleWriter {
   }
 
   private void writeDouble(double number) {
-    long bigEndian = Long.reverseBytes(Double.doubleToRawLongBits(number));
     output.appendByte(BINFLOAT);
-    output.appendInt((int) bigEndian);
-    output.appendInt((int) (bigEndian >> Integer.SIZE));
+    output.appendLong(Long.reverseBytes(Double.doubleToRawLongBits(number)));
   }
 
   private void writeBigInteger(BigInteger number) {
@@ -169,33 +181,34 @@ final class PickleWriter {
   }
 
   private void writeDate(LocalDate date) {
-    startCall(DATE_CLASS);
-    writeDateFields(date);
+    startDateCall(DATE_CLASS, date, 0);
     finishCall();
   }
 
   private void writeInstant(Instant instant) {
     LocalDateTime time = LocalDateTime.ofInstant(instant, ZoneOffset.UTC);
-    if (time.get(ChronoField.NANO_OF_SECOND) % 1000 != 0) {
+    int nanos = time.get(ChronoField.NANO_OF_SECOND);
+    if (nanos % 1000 != 0) {
       throw new IllegalArgumentException("a Python datetime has no nanoseconds: " + instant);
     }
-    startCall(DATETIME_CLASS);
-    writeDateFields(time.toLocalDate());
-    writeLong(time.getHour());
-    writeLong(time.getMinute());
-    writeLong(time.getSecond());
-    writeLong(time.get(ChronoField.MICRO_OF_SECOND));
+    startDateCall(DATETIME_CLASS, time.toLocalDate(), 6);
+    output.appendByte(time.getHour());
+    output.appendByte(time.getMinute());
+    output.appendInt(Integer.reverseBytes(time.getSecond() << 24 | nanos / 1000));
     writeFromMemo(UTC_ZONE);
     finishCall();
   }
 
-  private void writeDateFields(LocalDate date) {
+  /** Starts the big-endian state that Python itself pickles, which {@code timeBytes} complete. */
+  private void startDateCall(int classIndex, LocalDate date, int timeBytes) {
     if (date.getYear() < 1 || date.getYear() > 9999) {
       throw new IllegalArgumentException("a Python date has no year " + date.getYear());
     }
-    writeLong(date.getYear());
-    writeLong(date.getMonthValue());
-    writeLong(date.getDayOfMonth());
+    startCall(classIndex);
+    output.appendByte(BINBYTES);
+    output.appendInt(Integer.BYTES + timeBytes);
+    int state = date.getYear() << 16 | date.getMonthValue() << 8 | date.getDayOfMonth();
+    output.appendInt(Integer.reverseBytes(state));
   }
 
   private void startCall(int classIndex) {

@@ -1,5 +1,6 @@
 package dev.millrace.runtime.python;
 
+import dev.millrace.format.record.Aggregates;
 import dev.millrace.format.record.DeclaredExceptions;
 import dev.millrace.format.record.InputSource;
 import dev.millrace.format.record.JobSettings;
@@ -9,6 +10,8 @@ import dev.millrace.format.record.SortedRecords;
 import dev.millrace.format.record.TaskContext;
 import dev.millrace.format.record.TaskFailure;
 import dev.millrace.format.vector.Field;
+import dev.millrace.runtime.output.OutputFormat;
+import dev.millrace.runtime.output.OutputOptions;
 import dev.millrace.runtime.pipe.ByteBlock;
 import dev.millrace.runtime.pipe.CombinerOutput;
 import dev.millrace.runtime.pipe.CommandFiles;
@@ -36,16 +39,25 @@ public final class PythonProgram implements JobProgram {
   private static final String LOGGED_COLUMNS = "python.columns";
 
   private static final String OUTPUT_COLUMNS = "python.output-columns";
+  private static final String PAIR_COLUMNS = "python.pair-columns";
+  private static final String BATCH_COLUMNS = "python.batch-columns";
+  private static final String WRITES_TOTALS = "python.writes-totals";
   private static final String INTERPRETER = "python.interpreter";
 
   /** The runner creates this file once it has imported its own modules. */
   private static final String START_MARKER = "started";
 
   private static final String RUNNER_SCRIPT = "millrace_runner.py";
+  private static final String FORK_SCRIPT = "fork_task.sh";
   private static final List<String> RUNTIME_SCRIPTS =
       List.of(
           RUNNER_SCRIPT,
+          FORK_SCRIPT,
+          "millrace_arrow.py",
           "millrace_codec.py",
+          "millrace_columns.py",
+          "millrace_fork.py",
+          "millrace_values.py",
           "millrace_constants.py",
           "millrace_context.py",
           "millrace_csv.py",
@@ -62,12 +74,15 @@ public final class PythonProgram implements JobProgram {
   private final JobSettings settings;
   private final JobParameters parameters;
   private final CommandFiles files;
+  private final AggregatedPairs pairs;
+  private final ForkServer forkServer = new ForkServer();
 
   public PythonProgram(
       JobSettings settings, Map<String, String> parameters, Path artifactDirectory) {
     this.settings = settings;
     this.parameters = new JobParameters(parameters);
     files = new CommandFiles(settings, artifactDirectory);
+    pairs = new AggregatedPairs(listLines(settings, PAIR_COLUMNS));
   }
 
   /** Returns the settings of the job in the artifact {@code fileName}. */
@@ -76,12 +91,27 @@ public final class PythonProgram implements JobProgram {
   }
 
   /**
-   * Returns {@code settings} for a map function that takes a dict.
+   * Returns {@code settings} for a map function that takes a dict, or for {@code map_batch}.
    *
    * @param columns the lines of {@link Field#formatFields}
    */
-  public static JobSettings addColumns(JobSettings settings, List<String> columns) {
-    return settings.withInputColumns(0, Field.parseFields(String.join("\n", columns)));
+  public static JobSettings addColumns(
+      JobSettings settings, List<String> columns, boolean hasMapBatch) {
+    String lines = String.join("\n", columns);
+    return (hasMapBatch ? settings.withValue(BATCH_COLUMNS, lines) : settings)
+        .withInputColumns(0, Field.parseFields(lines.replaceAll("(?m)^DECIMAL\\S*", "DECIMAL")));
+  }
+
+  /** Returns {@code settings} for a job with the {@link PairColumn} lines {@code columns}. */
+  public static JobSettings addAggregates(
+      JobSettings settings, List<String> columns, boolean hasReduce) {
+    return columns.isEmpty()
+        ? settings
+        : new AggregatedPairs(columns)
+            .aggregates
+            .addToSettings(settings)
+            .withValue(PAIR_COLUMNS, String.join("\n", columns))
+            .withValue(WRITES_TOTALS, Boolean.toString(!hasReduce));
   }
 
   /** Like {@link #addColumns}, for the output. A kind may be {@code DECIMAL,PRECISION,SCALE}. */
@@ -97,7 +127,14 @@ public final class PythonProgram implements JobProgram {
   }
 
   private static List<String> listOutputColumns(JobSettings settings) {
-    return settings.getValue(OUTPUT_COLUMNS).orElse("").lines().toList();
+    return settings.isEnabled(WRITES_TOTALS)
+        ? new AggregatedPairs(listLines(settings, PAIR_COLUMNS))
+            .listDeclarations(OutputOptions.fromSettings(settings).format() == OutputFormat.PARQUET)
+        : listLines(settings, OUTPUT_COLUMNS);
+  }
+
+  private static List<String> listLines(JobSettings settings, String key) {
+    return settings.getValue(key).orElse("").lines().toList();
   }
 
   /** Returns {@code settings} with a command or path that replaces {@link #DEFAULT_INTERPRETER}. */
@@ -111,7 +148,7 @@ public final class PythonProgram implements JobProgram {
 
   @Override
   public void map(TaskContext context, InputSource input, RecordSink output) {
-    runMapPhase(context, "map", input, new FrameReader(context, parameters, output));
+    runMapPhase(context, "map", input, new FrameReader(context, parameters, output, pairs));
   }
 
   @Override
@@ -141,17 +178,31 @@ public final class PythonProgram implements JobProgram {
           context,
           "combine",
           new FrameWriter(parameters.getValues()).produceGroups(input, checkedOutput::addSentKey),
-          new FrameReader(context, parameters, checkedOutput));
+          new FrameReader(context, parameters, checkedOutput, pairs));
     }
   }
 
   @Override
   public void reduce(TaskContext context, SortedRecords input, RowSink output) {
+    List<String> columns = listOutputColumns(settings);
+    if (settings.isEnabled(WRITES_TOTALS)) {
+      new DeclaredRows(columns, output, OutputOptions.fromSettings(settings).format())
+          .writeTotals(input, pairs, context);
+      return;
+    }
+    var writer = new FrameWriter(parameters.getValues());
     runPhase(
         context,
         "reduce",
-        new FrameWriter(parameters.getValues()).produceGroups(input, _ -> {}),
-        new FrameReader(context, parameters, output, listOutputColumns(settings)));
+        getAggregates().isEmpty()
+            ? writer.produceGroups(input, _ -> {})
+            : writer.produceTotals(input, pairs),
+        new FrameReader(context, parameters, output, columns));
+  }
+
+  @Override
+  public Aggregates getAggregates() {
+    return pairs.aggregates;
   }
 
   /** Maps a split on this process's terminal, with pdb at an exception. Returns the exit status. */
@@ -177,7 +228,7 @@ public final class PythonProgram implements JobProgram {
 
   @Override
   public String describeKey(byte[] key) {
-    return PythonKeys.describeKey(key);
+    return getAggregates().isEmpty() ? PythonKeys.describeKey(key) : pairs.describeKey(key);
   }
 
   @Override
@@ -192,12 +243,17 @@ public final class PythonProgram implements JobProgram {
 
   @Override
   public void close() {
+    forkServer.close();
     files.close();
   }
 
   private PipeProtocol.Producer produceMapInput(TaskContext context, InputSource input) {
     var writer = new FrameWriter(parameters.getValues());
     List<Field> columns = listInputColumns();
+    List<String> batchColumns = listLines(settings, BATCH_COLUMNS);
+    if (!batchColumns.isEmpty()) {
+      return writer.produceTables(new TableEncoder(context, input, columns, batchColumns));
+    }
     return columns.isEmpty()
         ? writer.produceLines(context, input)
         : writer.produceRows(context, input, columns);
@@ -213,21 +269,48 @@ public final class PythonProgram implements JobProgram {
   private void runPhase(
       TaskContext context, String phase, PipeProtocol.Producer input, FrameReader output) {
     String description = getInterpreter() + ", running " + getJobFile() + ",";
-    files.runCommands(
-        context,
-        runner -> {
-          String command = "exec " + ShellWords.quoteWords(prepareCommand(context, runner, phase));
-          try {
-            runner.runCommand(description, command, Map.of(), input, output);
-          } catch (TaskFailure e) {
-            // No code of the job has run, so the machine may be at fault.
-            throw e.getKind() == TaskFailure.Kind.USER_CODE
-                    && !Files.exists(getRuntimeDirectory(context).resolve(START_MARKER))
-                ? new TaskFailure(TaskFailure.Kind.RESOURCE_ERROR, e.getMessage(), e)
-                : e;
-          }
-        });
+    try {
+      files.runCommands(
+          context,
+          runner -> {
+            String command = createShellCommand(context, runner, phase);
+            try {
+              runner.runCommand(description, command, Map.of(), input, output);
+            } catch (TaskFailure e) {
+              // No code of the job has run, so the machine may be at fault.
+              throw e.getKind() == TaskFailure.Kind.USER_CODE
+                      && !Files.exists(getRuntimeDirectory(context).resolve(START_MARKER))
+                  ? new TaskFailure(TaskFailure.Kind.RESOURCE_ERROR, e.getMessage(), e)
+                  : e;
+            }
+          });
+    } catch (RuntimeException | Error e) {
+      forkServer.close(); // It may hold a stale exit status, or modules of a damaged file.
+      throw e;
+    }
     output.getRuntimeVersions().forEach(files.getInstalledPrograms()::addVersion);
+  }
+
+  private String createShellCommand(TaskContext context, CommandRunner runner, String phase) {
+    List<String> command = new ArrayList<>(prepareCommand(context, runner, phase));
+    String script = getRuntimeDirectory(context).resolve(FORK_SCRIPT).toString();
+    String executorId = Long.toString(ProcessHandle.current().pid());
+    String batchColumns = settings.getValue(BATCH_COLUMNS).orElse("");
+    forkServer
+        .findDescriptors(
+            context,
+            runner,
+            List.of(
+                "bash",
+                script,
+                "",
+                command.get(0),
+                command.get(1),
+                "--serve",
+                executorId,
+                batchColumns))
+        .ifPresent(directory -> command.addAll(0, List.of("bash", script, directory)));
+    return "exec " + ShellWords.quoteWords(command);
   }
 
   private static Path getRuntimeDirectory(TaskContext context) {
@@ -260,7 +343,10 @@ public final class PythonProgram implements JobProgram {
         String.join(",", DeclaredExceptions.listNames(settings)),
         Boolean.toString(hasCombiner()),
         Field.formatFields(listInputColumns()),
-        settings.getValue(OUTPUT_COLUMNS).orElse(""));
+        settings.getValue(BATCH_COLUMNS).orElse(""),
+        settings.getValue(PAIR_COLUMNS).orElse(""),
+        settings.getValue(OUTPUT_COLUMNS).orElse(""),
+        String.join("\n", listOutputColumns(settings)));
   }
 
   private String getJobFile() {

@@ -42,15 +42,16 @@ class Constants:
         self._imported_names = {"json", "math", "numpy"}  # Any library may return their NaN.
         self._used_names = {"nan", "NaN"}
         self._namespaces = {}
-        self._module_count = 0
+        self.module_count = 0
         self._import_depth = 0
-        self._directory = os.getcwd() + os.sep
+        self._directory = ""
 
     def scan_job(self) -> None:
         """Must follow the import of the job, and precede each call of its functions."""
+        self._directory = os.getcwd() + os.sep
         tree = _parse_module(sys.modules["job"])
         self.includes_scalars = tree is None or any(map(_may_observe_identity, ast.walk(tree)))
-        self._module_count = -1
+        self.module_count = -1
         self.scan_new_modules()
         # CPython calls it for each module that is not loaded yet. No public hook follows an import.
         self._find_and_load = importlib._bootstrap._find_and_load
@@ -68,9 +69,9 @@ class Constants:
 
     def scan_new_modules(self) -> None:
         """Adds the loaded modules that are shipped, or in a package that a shipped one imports."""
-        if self._module_count in (0, len(sys.modules)):
+        if self.module_count in (0, len(sys.modules)):
             return
-        self._module_count = len(sys.modules)
+        self.module_count = len(sys.modules)
         own_names = sorted(filter(self._is_shipped, sys.modules.keys() - self._namespaces.keys()))
         for name in own_names:
             self._collect_names(_parse_module(sys.modules[name]))
@@ -84,7 +85,7 @@ class Constants:
 
     def may_occur_in(self, value: object, data: bytes) -> bool:
         """Returns false only if value, whose plain pickle is data, holds no constant."""
-        if self._module_count != len(sys.modules):
+        if self.module_count != len(sys.modules):
             self.scan_new_modules()
         if not self.includes_scalars:
             return self._search_opcodes(data) is not None
@@ -106,7 +107,7 @@ class Constants:
             __import__(module_name)
             if module_name not in self._namespaces:  # Only map has loaded a module that imports it.
                 self._imported_names.add(module_name)
-                self._module_count = -1
+                self.module_count = -1
                 self.scan_new_modules()
         return self._objects_by_global.get((module_name, global_name), [])[index : index + 1]
 

@@ -34,10 +34,26 @@ def load_module(job_file):
     return module
 
 
-def check_declarations(module, has_combine, input_columns, output_columns):
+def _is_aggregate(item):
+    """Tells a declaration from a variable of the job that has the same name, as inspect_job.py does."""
+    return (
+        type(item) is tuple
+        and len(item) == 2
+        and any(item[0] is function for function in (sum, min, max))
+        and (isinstance(item[1], type) or hasattr(item[1], "__args__") or str(item[1]).lower().startswith("decimal("))
+    )
+
+
+def check_declarations(module, has_combine, input_columns, pair_columns, output_columns):
     """Raises ValueError if running the file gave other declarations than reading it."""
     if not has_combine and callable(vars(module).get("combine")):
         raise ValueError("define or import combine by name, at the top level of the file")
+    aggregates = vars(module).get("AGGREGATES")
+    if pair_columns or (type(aggregates) is dict and any(map(_is_aggregate, aggregates.values()))):
+        from millrace_rows import format_pair_columns  # Deferred: it imports decimal.
+
+        if not pair_columns or format_pair_columns(module.KEY_COLUMNS, aggregates) != pair_columns:
+            raise ValueError("assign KEY_COLUMNS and AGGREGATES once, as literals, and neither import nor modify them")
     for name, declarations in ("INPUT_COLUMNS", input_columns), ("OUTPUT_COLUMNS", output_columns):
         columns = vars(module).get(name) or ()
         if columns or declarations:

@@ -8,8 +8,6 @@ from importlib.machinery import PathFinder
 _CHUNK_BYTES = 1 << 16
 _PACKAGE_DIRECTORIES = {"site-packages", "dist-packages"}
 _STANDARD_DIRECTORY = os.path.dirname(os.__file__) + "/"
-_TASK_DIRECTORY = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
-_TASK_PREFIXES = (_TASK_DIRECTORY + "/", os.path.realpath(_TASK_DIRECTORY) + "/")
 _HOST_PREFIX = os.uname().nodename + ":"
 
 
@@ -20,13 +18,18 @@ class InstalledModules:
         self.checked_names = {name for name in sys.modules if _is_standard(_get_attribute(name, "__file__"))}
         self.checksums_by_path: "dict[str, str]" = {}
         self.versions: "list[str]" = []
+        self.task_prefixes: "tuple[str, ...]" = ()
         sys.meta_path.insert(0, self)
+
+    def add_task_directory(self, directory: str) -> None:
+        """A forked task also has the runtime's modules from the directory of the server's first task."""
+        self.task_prefixes += (directory + "/", os.path.realpath(directory) + "/")
 
     def find_spec(self, name: str, path: "list[str] | None" = None, target: object = None) -> None:
         """Finds nothing, but reads a module's file at its import, because it may change before the task ends."""
         specification = PathFinder.find_spec(name, path)
         origin = specification and specification.origin
-        if origin and not _is_standard(origin) and not _is_shipped(origin):
+        if origin and not _is_standard(origin) and not _is_shipped(origin, self.task_prefixes):
             self._compute_checksum(origin, specification.loader)
 
     def record_versions(self) -> None:
@@ -34,7 +37,7 @@ class InstalledModules:
         for name in sorted(sys.modules.keys() - self.checked_names):
             self.checked_names.add(name)
             path = _get_attribute(name, "__file__")
-            if not path or _is_shipped(path):
+            if not path or _is_shipped(path, self.task_prefixes):
                 continue
             if _is_standard(path):
                 if "." not in name:  # The release identifies it, but an installed module may come to shadow it.
@@ -90,6 +93,6 @@ def _is_standard(path: str) -> bool:
     return path.startswith(_STANDARD_DIRECTORY) and not _is_package_file(path)
 
 
-def _is_shipped(path: str) -> bool:
+def _is_shipped(path: str, task_prefixes: tuple) -> bool:
     """Is also true for a file that the task has generated in its working directory."""
-    return os.path.abspath(path).startswith(_TASK_PREFIXES) or "/millrace-archive" in path
+    return os.path.abspath(path).startswith(task_prefixes) or "/millrace-archive" in path

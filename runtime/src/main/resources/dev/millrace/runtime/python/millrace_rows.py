@@ -77,6 +77,13 @@ def matches_declarations(columns, absent_names, declarations):
     return set(lines) == set(expected_lines) if isinstance(columns, set) else lines == expected_lines
 
 
+def format_pair_columns(key_columns, aggregates):
+    """Returns the lines of PairColumn.java for a loaded job."""
+    columns = [("key", *column) for column in key_columns.items()]
+    columns += [(function.__name__, name, column_type) for name, (function, column_type) in aggregates.items()]
+    return "\n".join(f"{role} {_format_declaration(name, column_type, ())}" for role, name, column_type in columns)
+
+
 def _format_declaration(name, column_type, absent_names):
     optionality = "required"
     if hasattr(column_type, "__args__"):
@@ -117,7 +124,7 @@ class DeclaredColumns:
     def __init__(self, declarations):
         self.columns = [_Column(declaration) for declaration in declarations.split("\n")]
         self.names = [column.name for column in self.columns]
-        self.checked_fields = None
+        self.check_fields = FieldCheck(self.names, "OUTPUT_COLUMNS").check_fields
 
     def encode_row(self, key, value):
         """A key or a value that is None has a column only if the row is otherwise too short."""
@@ -140,6 +147,13 @@ class DeclaredColumns:
             self.check_fields(_list_fields(keys) + _list_fields(values))
         return list(map(_Column.encode_value, self.columns, row))
 
+
+class FieldCheck:
+    def __init__(self, names, variable_names):
+        self.variable_names = variable_names
+        self.names = names
+        self.checked_fields = None
+
     def check_fields(self, fields):
         """Raises ValueError if a namedtuple's field has the name of a column that it does not fill."""
         if fields != self.checked_fields:
@@ -148,7 +162,7 @@ class DeclaredColumns:
                 if name and name in names and (name, name) not in zip(names, field_names):
                     raise ValueError(
                         f"the namedtuple's field {fields[index]} is at the index of column "
-                        f"{self.names[index]}; order the fields like OUTPUT_COLUMNS, {self.names}"
+                        f"{self.names[index]}; order the fields like {self.variable_names}, {self.names}"
                     )
             self.checked_fields = fields
 

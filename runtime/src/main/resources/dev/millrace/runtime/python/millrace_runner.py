@@ -1,7 +1,8 @@
 """Runs one task of a Python job.
 
 Usage: millrace_runner.py JOB_FILE PHASE MAX_BAD_RECORDS BAD_RECORD_EXCEPTIONS HAS_COMBINE
-    INPUT_COLUMNS OUTPUT_COLUMNS [FRAME_FILE]
+    INPUT_COLUMNS BATCH_COLUMNS PAIR_COLUMNS OUTPUT_COLUMNS ROW_COLUMNS [FRAME_FILE]
+   or: millrace_runner.py --serve EXECUTOR_PID BATCH_COLUMNS
 
 Both directions carry frames: a type byte, a part count, each part's length and the parts, with
 32-bit little-endian integers. FrameType.java lists the types. With FRAME_FILE, the input comes from
@@ -36,11 +37,13 @@ from millrace_errors import (
     is_resource_error,
     rejects_blank_row,
 )
+from millrace_fork import serve_tasks
 from millrace_frames import PendingFrames, ScratchFileError
 from millrace_loader import check_declarations, load_module
 from millrace_modules import InstalledModules
 from millrace_pickle import PICKLING_ERRORS, REFERENCES, pickle_key, pickle_value
 from millrace_references import ConstantChangedError
+from millrace_values import DECODERS, PICKLE_TAGS, encode_value
 
 FRAME_HEADER = struct.Struct("<cI")
 RECORD_BOUNDS = struct.Struct("<II")
@@ -48,9 +51,6 @@ FRAME_BYTES = 64 << 10
 OBJECT_BYTES = 96  # The memory of a buffered pair or row, apart from its content.
 KEY_SUFFIX_END = b"K"  # A pickle ends with a period.
 BLANK_ROW = False  # In place of the text of a row that is a record unless map raises.
-RUNTIME_DIRECTORY = os.path.dirname(os.path.abspath(__file__))
-PENDING_FRAME_FILE = os.path.join(RUNTIME_DIRECTORY, "pending-frames")
-START_MARKER_FILE = os.path.join(RUNTIME_DIRECTORY, "started")
 PROGRESS_INTERVAL_SECONDS = 0.1
 
 
@@ -63,7 +63,7 @@ class UnwritableRowError(Exception):
 
 
 class Task:
-    def __init__(self, source, sink):
+    def __init__(self, source, sink, installed_modules):
         self.source = source
         self.sink = sink
         self.frames = self.read_frames()
@@ -83,7 +83,9 @@ class Task:
         self.row_shape = None
         self.pending_shapes = {}  # Those of the current record or key, with their frames.
         self.encode_row = None
-        self.installed_modules = InstalledModules()
+        self.pair_columns = None
+        self.installed_modules = installed_modules
+        self.pending_frame_file = os.path.join(get_runtime_directory(), "pending-frames")
 
     def read_frames(self):
         read = self.source.read
@@ -106,22 +108,25 @@ class Task:
             self.write_frame(b"G", [])
             self.sink.flush()
 
-    def track_progress(self, items):
-        get_time = time.monotonic
-        for item in items:
-            if get_time() >= self.next_progress_time:
-                self.report_progress()
-            yield item
+    def load_values(self, frames):
+        get_time, decoders = time.monotonic, DECODERS
+        for frame in frames:
+            for data in frame[1:]:
+                if get_time() >= self.next_progress_time:
+                    self.report_progress()
+                yield decoders[data[0]](data)
 
-    def load_values(self, pickles):
-        get_time, load, protocol_opcode = time.monotonic, pickle.loads, pickle.PROTO[0]
-        for data in pickles:
-            if get_time() >= self.next_progress_time:
-                self.report_progress()
-            yield load(data) if data[0] == protocol_opcode else REFERENCES.read_value(io.BytesIO(data))
+    def write_output(self, items, sink=None):
+        if items and self.output_type == b"A":
+            try:
+                items = self.pair_columns.encode_pairs(items)
+            except (TypeError, ValueError) as error:
+                raise TaskFailure(f"Cannot aggregate a pair of {self.uri.decode()}") from error
+        if items:
+            self.write_frame(self.output_type, items, sink)
 
     def flush_output(self):
-        self.write_frame(self.output_type, self.output)
+        self.write_output(self.output)
         self.output.clear()
 
     def encode_text_row(self, key, value):
@@ -150,26 +155,40 @@ class Task:
             self.write_frame(b"K", parts)
         self.pending_shapes.clear()
 
-    def run_phase(self, job_file, phase, has_combine, input_columns, output_columns):
-        function_name = "map" if phase == "map-only" else phase
+    def run_phase(
+        self, job_file, phase, has_combine, input_columns, batch_columns, pair_columns, output_columns, row_columns
+    ):
+        """row_columns are output_columns, or those of the pairs if the engine writes their totals."""
+        function_name = phase if not phase.startswith("map") else "map_batch" if batch_columns else "map"
         try:
+            if function_name == "map_batch":
+                import millrace_arrow  # Before the job, as in a fork server.
             module = load_module(job_file)
-            check_declarations(module, has_combine, input_columns, output_columns)
+            check_declarations(module, has_combine, batch_columns or input_columns, pair_columns, output_columns)
             is_absent = phase == "combine" and vars(module).get("combine") is None
             function = None if is_absent else self.bind_context(getattr(module, function_name))
         except Exception as error:
             raise TaskFailure(f"Cannot load {job_file}") from error
-        if phase != "map-only":
+        if pair_columns:
+            from millrace_columns import PairColumns  # Deferred: it imports decimal.
+
+            self.output_type, self.pair_columns = b"A", PairColumns(pair_columns)
+        elif phase != "map-only":
             CONSTANTS.scan_job()
         self.installed_modules.record_versions()
         self.commit_counts()
         if phase in ("map-only", "reduce"):
             self.output_type, self.encode_row = b"W", self.encode_text_row
-            if output_columns:
+            if row_columns:
                 from millrace_rows import DeclaredColumns  # Deferred: it imports decimal.
 
-                self.output_type, self.encode_row = b"O", DeclaredColumns(output_columns).encode_row
-        if function_name == "map":
+                self.output_type, self.encode_row = b"O", DeclaredColumns(row_columns).encode_row
+        if function_name == "map_batch":
+            declarations = row_columns if phase == "map-only" else ""
+            names = [line.split(" ", 2)[2] for line in declarations.splitlines()]
+            key_names = [] if names else list(vars(module).get("KEY_COLUMNS", ()))
+            self.map_tables(function, millrace_arrow, batch_columns, names, key_names)
+        elif function_name == "map":
             for frame in self.frames:
                 (self.map_rows if len(frame) == 3 else self.map_lines)(function, *frame)
         elif function is None:
@@ -239,6 +258,28 @@ class Task:
         items = iter(pickle.loads(pickled_rows))
         self.map_records(function, zip(items, items, items))
 
+    def map_tables(self, function, arrow, batch_columns, names, key_names):
+        names = names or (self.pair_columns and self.pair_columns.names)
+        for uri, path, *parts in self.frames:
+            self.start_file(uri, path)
+            try:
+                result = function(arrow.create_table(batch_columns, parts))
+                for batch in arrow.list_batches(result, names, key_names):
+                    if self.output_type == b"A":
+                        self.write_frame(b"A", arrow.encode_batch(batch, self.pair_columns))
+                    else:
+                        self.write_pairs(arrow.list_pairs(batch, len(key_names)))
+            except Exception as error:
+                raise TaskFailure(f"map_batch failed in {uri.decode()}") from error
+            self.report_progress()
+            self.commit_counts()
+
+    def write_pairs(self, pairs):
+        for key, value in pairs:
+            self.output += self.encode_row(key, value) if self.encode_row else encode_pair(key, value)
+        self.flush_output()
+        self.commit_shapes()
+
     def start_file(self, uri, path):
         self.uri = uri
         self.context.input_path = path.decode()
@@ -252,9 +293,11 @@ class Task:
         context, output = self.context, self.output
         append = output.append
         encode_row = self.encode_row
-        checks_keys, occurs_in_key = CONSTANTS.includes_scalars, CONSTANTS.occurs_in_key
+        is_aggregated, get_time = self.output_type == b"A", time.monotonic
         output_bytes, pending = 0, None
-        for offset, line, row in self.track_progress(records):
+        for offset, line, row in records:
+            if get_time() >= self.next_progress_time:
+                self.report_progress()
             committed_length = len(output)
             try:
                 if type(row) is str:
@@ -263,11 +306,14 @@ class Task:
                 if type(pairs) is not types.GeneratorType:
                     pairs = to_results(pairs)
                 for pair in pairs:
-                    if time.monotonic() >= self.next_progress_time:
+                    if get_time() >= self.next_progress_time:
                         self.report_progress()
                     if not isinstance(pair, tuple) or len(pair) != 2:
                         raise TypeError(f"map must yield (key, value) tuples, not {pair!r:.200}")
-                    if encode_row:
+                    if is_aggregated:
+                        append(pair)
+                        output_bytes += OBJECT_BYTES
+                    elif encode_row:
                         try:
                             output += (parts := encode_row(*pair))
                         except Exception as error:
@@ -277,8 +323,7 @@ class Task:
                         output_bytes += sum(map(len, parts), OBJECT_BYTES)
                     else:
                         try:
-                            append(key := encode_key(pair[0]))
-                            append(value := pickle_value(pair[1]))
+                            key, value = encode_pair(*pair)
                         except UnsupportedKeyError:
                             raise
                         except PICKLING_ERRORS as error:
@@ -287,18 +332,20 @@ class Task:
                             if self.may_skip(line):
                                 collections.deque(pairs, 0)  # map may still reject the record.
                             raise UnwritableRowError from error
+                        append(key)
+                        append(value)
                         output_bytes += len(key) + len(value) + OBJECT_BYTES
-                        if type(key) is not bytes or (checks_keys and occurs_in_key(pair[0])):
-                            output[-1] += create_key_suffix(pair[0])
                     if output_bytes >= FRAME_BYTES:
                         if self.may_skip(line):
-                            pending = pending or PendingFrames(PENDING_FRAME_FILE)
+                            pending = pending or PendingFrames(self.pending_frame_file)
                             self.defer_output(committed_length, pending)
                         else:
                             self.flush_output()
                         committed_length = output_bytes = 0
                 if pending:
                     pending.copy_to(self.sink)
+            except TaskFailure:
+                raise
             except ScratchFileError as error:
                 raise TaskFailure("Cannot buffer the output of map") from error
             except Exception as error:
@@ -313,8 +360,8 @@ class Task:
 
     def defer_output(self, committed_length, pending):
         """Sends the output of earlier records, and moves that of the current one to pending."""
-        self.write_frame(self.output_type, self.output[:committed_length])
-        self.write_frame(self.output_type, self.output[committed_length:], pending)
+        self.write_output(self.output[:committed_length])
+        self.write_output(self.output[committed_length:], pending)
         self.output.clear()
 
     def may_skip(self, line):
@@ -361,21 +408,35 @@ class Task:
                 self.output += encoded_key, value
             self.flush_output()
 
-    def reduce_groups(self, function, phase):
-        get_values = operator.itemgetter(slice(1, None))
-        output_bytes = 0
+    def read_groups(self):
+        """Yields each key in four forms: encoded, its suffix, as emitted and as written; and its values."""
         for encoded_key, frames in itertools.groupby(self.frames, operator.itemgetter(0)):
             first_frame = next(frames)
-            key, key_suffix = restore_key(*first_frame[:2])
-            output_key = convert_key(key) if key_suffix else key
-            frames = itertools.chain((first_frame,), frames)
-            values = self.load_values(itertools.chain.from_iterable(map(get_values, frames)))
+            key, key_suffix = restore_key(encoded_key, first_frame[1])
+            values = self.load_values(itertools.chain((first_frame,), frames))
+            yield encoded_key, key_suffix, key, convert_key(key) if key_suffix else key, values
+
+    def read_totals(self):
+        """Like read_groups, for a job with AGGREGATES."""
+        from millrace_columns import split_row
+
+        for (rows,) in self.frames:
+            for row in pickle.loads(rows):
+                key, value = split_row(row, self.pair_columns.key_count)
+                yield b"", b"", key, key, iter((value,))
+
+    def reduce_groups(self, function, phase):
+        output_bytes, get_time = 0, time.monotonic
+        groups = self.read_totals() if self.pair_columns else self.read_groups()
+        for encoded_key, key_suffix, key, output_key, values in groups:
             try:
-                self.report_progress()
-                for result in to_results(function(key, Values(values))):
+                if get_time() >= self.next_progress_time:
                     self.report_progress()
+                for result in to_results(function(key, Values(values))):
+                    if get_time() >= self.next_progress_time:
+                        self.report_progress()
                     if phase == "combine":
-                        parts = encoded_key, pickle_value(result) + key_suffix
+                        parts = encoded_key, pickle_value(result) + key_suffix if key_suffix else encode_value(result)
                     else:
                         parts = self.encode_row(output_key, result)
                     self.output += parts
@@ -387,6 +448,13 @@ class Task:
                 raise TaskFailure(f"{phase} failed for key {key!r:.200}") from error
             if self.pending_shapes:
                 self.commit_shapes()
+
+
+def encode_pair(key, value):
+    encoded_key = encode_key(key)
+    if type(encoded_key) is not bytes or (CONSTANTS.includes_scalars and CONSTANTS.occurs_in_key(key)):
+        return encoded_key, pickle_value(value) + create_key_suffix(key)
+    return encoded_key, encode_value(value)
 
 
 def create_key_suffix(key):
@@ -401,7 +469,7 @@ def create_key_suffix(key):
 
 def restore_key(encoded_key, first_value):
     """Returns the first of the equal keys that were emitted, as a dict keeps it, and its suffix."""
-    if not first_value.endswith(KEY_SUFFIX_END):
+    if first_value[0] not in PICKLE_TAGS or not first_value.endswith(KEY_SUFFIX_END):
         return decode_key(encoded_key), b""
     pickles = io.BytesIO(first_value)
     REFERENCES.read_value(pickles)
@@ -435,8 +503,13 @@ def format_user_frames(error):
     return "".join(
         f"\n  at {frame.name}({os.path.basename(frame.filename)}:{frame.lineno}): {frame.line}"
         for frame in reversed(frames)
-        if not frame.filename.startswith((RUNTIME_DIRECTORY, "<frozen"))
+        if not frame.filename.startswith("<frozen") and "/python-runtime/millrace_" not in frame.filename
     )
+
+
+def get_runtime_directory():
+    """A forked task's differs from the directory of __file__."""
+    return os.path.dirname(sys.argv[0])
 
 
 def open_pipes():
@@ -448,25 +521,18 @@ def open_pipes():
     return source, sink
 
 
-def main(
-    job_file,
-    phase,
-    max_bad_records,
-    bad_record_exceptions,
-    has_combine,
-    input_columns,
-    output_columns,
-    frame_file=None,
-):
-    open(START_MARKER_FILE, "wb").close()
+def run_task(installed_modules, job_file, phase, max_bad_records, bad_record_exceptions, has_combine, *arguments):
+    declarations, frame_file = arguments[:5], "".join(arguments[5:])
+    installed_modules.add_task_directory(os.path.dirname(get_runtime_directory()))
+    open(os.path.join(get_runtime_directory(), "started"), "wb").close()
     csv.field_size_limit(sys.maxsize)
     source, sink = (open(frame_file, "rb"), open(os.devnull, "wb")) if frame_file else open_pipes()
     with source, sink:
-        task = Task(source, sink)
+        task = Task(source, sink, installed_modules)
         task.remaining_bad_records = int(max_bad_records)
         task.declared_names = set(bad_record_exceptions.split(","))
         try:
-            task.run_phase(job_file, phase, has_combine == "true", input_columns, output_columns)
+            task.run_phase(job_file, phase, has_combine == "true", *declarations)
             task.installed_modules.record_versions()
             versions = ["Python %d.%d" % sys.version_info[:2], *task.installed_modules.versions]
             task.write_frame(b"D", ["\0".join(versions).encode(errors="replace")])
@@ -484,5 +550,15 @@ def main(
                 sys.exit(1)
 
 
+def main():
+    installed_modules = InstalledModules()
+    if sys.argv[1] == "--serve":
+        installed_modules.add_task_directory(os.path.dirname(get_runtime_directory()))
+        if sys.argv[3]:
+            import millrace_arrow  # noqa: F401
+        serve_tasks(int(sys.argv[2]))
+    run_task(installed_modules, *sys.argv[1:])
+
+
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    main()

@@ -1,0 +1,154 @@
+package dev.millrace.cli.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.testsupport.ExternalPrograms;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The declared aggregates and the map_batch of Python jobs. */
+class PythonAggregatesTest extends LocalRunFixture {
+  private static final String IMPORTS =
+      """
+      from collections import namedtuple
+      from datetime import date, datetime
+      from decimal import Decimal
+      from typing import Optional
+      """;
+
+  @Test
+  void totalsAreExactAndNeedNoReduce() throws IOException {
+    writeInput("a", "x\n");
+    Path job =
+        writeJob(
+            """
+            KEY_COLUMNS = {"rate": Optional[Decimal]}
+            AGGREGATES = {"count": (sum, int), "cost": (sum, Decimal), "low": (min, Optional[Decimal]), "name": (max, str)}
+            def map(line):
+                yield Decimal("1.50"), (10**40, Decimal("1E+30"), Decimal("2.0"), "é")
+                yield Decimal("1.5"), (True, Decimal("0.001"), Decimal("2.00"), "z")
+                yield Decimal("1.5"), (1, 1, None, "")
+                yield None, (-1, 0, None, "a")
+            """);
+
+    assertThat(computeParts(job, "--output-format=json"))
+        .containsExactly(
+            """
+            {"rate":null,"count":-1,"cost":0,"low":null,"name":"a"}
+            {"rate":1.5,"count":1%s2,"cost":1%s1.001,"low":2.00,"name":"é"}
+            """
+                .formatted("0".repeat(39), "0".repeat(29)));
+    assertThat(captureError(1, job, "--output-format=parquet")).contains("exceeds 64 bits");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          1 | (sum, int)     | 'a', (1.5, 1)            | cannot hold 1.5
+          1 | (sum, int)     | 'a', (None, 1)           | cannot hold None
+          1 | (sum, int)     | 'a', (1, 1, 1)           | not a tuple of the columns ['total', 'count']
+          1 | (sum, Decimal) | 'a', (Decimal('NaN'), 1) | not finite
+          1 | (max, date)    | 'a', (datetime.min, 1)   | its type is date
+          1 | (sum, int)     | 'a', namedtuple('Value', 'count total')(1, 2) | order the fields
+          2 | (sum, float)   | 'a', (1.5, 1)            | sum of int or Decimal
+          """)
+  void anInexactPairOrDeclarationFailsTheJob(
+      int exitCode, String aggregate, String pair, String message) throws IOException {
+    writeInput("a", "x\n");
+    Path job =
+        writeJob(
+            """
+            KEY_COLUMNS = {"name": str}
+            AGGREGATES = {"total": %s, "count": (sum, int)}
+            def map(line): yield %s
+            """
+                .formatted(aggregate, pair));
+
+    assertThat(captureError(exitCode, job)).contains(message);
+  }
+
+  @Test
+  void aJobsOwnNamesAreNoDeclarations() throws IOException {
+    writeInput("a", "x\n");
+    Path job =
+        writeJob(
+            """
+            KEY_COLUMNS, AGGREGATES = [0], {"total": (sum, "cost")}
+            def map_batch(first, second): return first, second
+            def map(line): yield map_batch(line, 1)
+            def reduce(key, values): yield sum(values)
+            """);
+
+    assertThat(computeParts(job)).containsExactly("x\t1\n");
+  }
+
+  @Test
+  void tablesEndAtTheRowLimitAndWithTheirFileAndOmitBadRecords() throws Exception {
+    writeInput("a.jsonl", "{\"cost\":1.5,\"name\":\"a\"}\n".repeat(32_769));
+    writeInput("b.jsonl", "{\"cost\":0.001,\"name\":\"x\"}\n{\"cost\":2,\"name\":\"b\"}\n{\n");
+    Path job =
+        writeJob(
+            """
+            import pyarrow as pa, pyarrow.compute as pc
+            INPUT_COLUMNS = {"name": str, "cost": "decimal(9, 2)"}
+            KEY_COLUMNS = ["name"]
+            def map_batch(table):
+                return pa.table({"count": [len(table)], "cost": [pc.sum(table["cost"])], "name": table["name"][:1]})
+            def reduce(key, values): return list(values)
+            """);
+    String python = "--python=" + ExternalPrograms.assumePyarrow();
+
+    assertThat(captureError(1, job, python))
+        .contains("b.jsonl at offset 0", "decimal(9, 2) cannot hold 0.001");
+    assertThat(runJob(job, python, "--max-bad-records=2", "--json").stdout())
+        .containsPattern("\"badRecords\" *: *2");
+    assertThat(output.resolve("part-00000"))
+        .hasContent("a\t32768\t49152.00\na\t1\t1.50\nb\t1\t2.00\n");
+  }
+
+  @Test
+  void mapBatchWithoutPyarrowNamesThePackage() throws IOException {
+    writeInput("a.jsonl", "{\"name\":\"a\"}\n");
+    Path job = writeJob("INPUT_COLUMNS = {'name': str}\ndef map_batch(table): return table\n");
+    Path python =
+        writeFile("python", "#!/bin/sh\nPYTHONPATH=%s exec python3 \"$@\"\n".formatted(directory));
+    assertThat(python.toFile().setExecutable(true)).isTrue();
+    writeFile("pyarrow.py", "raise ModuleNotFoundError('No module named pyarrow')");
+
+    assertThat(captureError(1, job, "--python", python, "--reducers=0"))
+        .contains("map_batch needs pyarrow", "--python");
+  }
+
+  @Test
+  void forkedTasksShareAServerButNoState() throws IOException {
+    writeInput("a", "1\n2\n3\n");
+    Path job =
+        writeJob(
+            """
+            import json, os, random, tempfile
+            json.task_count = getattr(json, "task_count", 0) + 1
+            assert "CHANGED" not in os.environ and os.path.samefile(tempfile.gettempdir(), ".")
+            os.environ["CHANGED"] = "1"
+            def map(line): yield json.task_count, (os.getppid(), os.getpid(), random.random())
+            def reduce(key, values):
+                parent_ids, *others = (set(column) for column in zip(*values))
+                yield parent_ids == {os.getppid()}, *(len(items) for items in others), os.getppid()
+            """);
+
+    String row = computeParts(job, "--split-size=2").getFirst().strip();
+
+    assertThat(row).startsWith("1\ttrue\t3\t3\t");
+    long serverPid = Long.parseLong(row.substring(row.lastIndexOf('\t') + 1));
+    assertThat(ProcessHandle.of(serverPid)).isEmpty();
+  }
+
+  private Path writeJob(String text) throws IOException {
+    return writeFile("job.py", IMPORTS + text);
+  }
+}
