@@ -1,5 +1,7 @@
 package dev.millrace.cli.run;
 
+import java.util.Optional;
+import dev.millrace.table.layout.BackfillSettings;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.format.record.JobSettings;
@@ -38,11 +40,13 @@ final class OutputFileOptions {
 
   @Option(
       names = "--partition-by",
-      paramLabel = "COLUMN",
-      split = ",",
+      paramLabel = "[STAGE=]COLUMN",
       description =
           "Write each row into the directory COLUMN=VALUE. Repeat it to nest directories.")
-  private List<String> partitionColumns = new ArrayList<>();
+  private List<String> partitionDeclarations = new ArrayList<>();
+
+  @Option(names = "--snake-case", description = "Write the component campaignId as campaign_id.")
+  private boolean usesSnakeCase;
 
   @Option(
       names = "--output-columns",
@@ -70,32 +74,59 @@ final class OutputFileOptions {
         settings =
             settings.withValue(OutputOptions.getColumnsSetting(stage.getKey()), stage.getValue());
       }
+      Map<String, List<String>> partitionsByStage = new TreeMap<>();
+      for (String declaration : partitionDeclarations) {
+        String names = declaration.substring(declaration.indexOf('=') + 1);
+        partitionsByStage
+            .computeIfAbsent(parseStageName("--partition-by", declaration, settings), _ -> new ArrayList<>())
+            .addAll(declaration.endsWith("=") ? List.of() : List.of(names.split(",")));
+      }
+      List<String> partitionColumns = Objects.requireNonNullElse(partitionsByStage.remove(""), List.of());
+      settings = addStagePartitions(settings, partitionsByStage);
       return new OutputOptions(
               format,
               Objects.requireNonNullElse(compression, defaultCompression),
               hasHeader,
               partitionColumns,
-              columns)
+              columns, usesSnakeCase)
           .addToSettings(settings);
     } catch (IllegalArgumentException e) {
       throw new CommandException(ExitCode.USAGE, e.getMessage(), e);
     }
   }
 
+  /** A stage's own settings take precedence over the job's. */
+  private static JobSettings addStagePartitions(JobSettings settings, Map<String, List<String>> columnsByStage) {
+    if (columnsByStage.isEmpty()) {
+      return settings;
+    }
+    List<PipelineGraph.Stage> stages = new ArrayList<>();
+    for (PipelineGraph.Stage stage : PipelineGraph.fromSettings(settings.values()).orElseThrow().stages()) {
+      Map<String, String> own = new TreeMap<>(stage.settings());
+      Optional.ofNullable(columnsByStage.get(stage.name())).ifPresent(columns -> own.put(BackfillSettings.PARTITION_COLUMNS_SETTING, String.join(",", columns)));
+      stages.add(new PipelineGraph.Stage(stage.name(), stage.sources(), stage.lookups(), stage.reducerCount(), stage.isPublished(), own));
+    }
+    Map<String, String> values = new TreeMap<>(settings.values());
+    values.putAll(new PipelineGraph(stages).toSettings());
+    return new JobSettings(values);
+  }
+
+  /** Returns the published stage before the = of an option's value, or "" without one. */
+  private static String parseStageName(String option, String value, JobSettings settings) {
+    String name = value.substring(0, Math.max(0, value.indexOf('=')));
+    if (!name.isEmpty() && PipelineGraph.fromSettings(settings.values()).stream().flatMap(graph -> graph.stages().stream()).noneMatch(stage -> stage.isPublished() && stage.name().equals(name))) {
+      throw new IllegalArgumentException(option + " names the stage " + name + ", which the job does not publish");
+    }
+    return name;
+  }
+
   /** Returns the declaration without a stage under "". */
   private Map<String, String> parseDeclarations(JobSettings settings) {
-    List<PipelineGraph.Stage> stages =
-        PipelineGraph.fromSettings(settings.values()).map(PipelineGraph::stages).orElse(List.of());
     Map<String, String> columnsByStage = new TreeMap<>();
     for (String declaration : columnDeclarations) {
-      String name = declaration.substring(0, Math.max(0, declaration.indexOf('=')));
+      String name = parseStageName("--output-columns", declaration, settings);
       String columns = declaration.substring(declaration.indexOf('=') + 1);
       DeclaredColumns.parseSchema(columns);
-      if (!name.isEmpty()
-          && stages.stream().noneMatch(stage -> stage.isPublished() && stage.name().equals(name))) {
-        throw new IllegalArgumentException(
-            "--output-columns names the stage " + name + ", which the job does not publish");
-      }
       if (columnsByStage.put(name, columns) != null) {
         throw new IllegalArgumentException(
             "pass --output-columns once for each stage, and separate its columns by commas");

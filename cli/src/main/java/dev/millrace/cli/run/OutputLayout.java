@@ -63,9 +63,6 @@ final class OutputLayout {
   private final Set<List<String>> tableColumns = new HashSet<>();
 
   private OutputLayout(JobDefinition job) {
-    this.job = job;
-    settings = new JobSettings(job.program().settings());
-    partitionColumns = OutputOptions.fromSettings(settings).partitionColumns();
     StoragePath path = StoragePath.parse(requireNonNullElse(job.outputUri(), "/"));
     try {
       path =
@@ -80,6 +77,16 @@ final class OutputLayout {
     }
     tableName = path.getName();
     writesTable = TableUri.isTable(requireNonNullElse(job.outputUri(), "/"));
+    // If the output holds one stage, the coordinator takes its partition columns for the job's.
+    Map<String, String> values = new TreeMap<>(job.program().settings());
+    PipelineGraph.fromSettings(values).stream()
+        .flatMap(graph -> graph.stages().stream())
+        .filter(stage -> writesTable || (!pathPartitions.isEmpty() && stage.name().equals(tableName)))
+        .flatMap(stage -> Stream.ofNullable(stage.settings().get(BackfillSettings.PARTITION_COLUMNS_SETTING)))
+        .forEach(columns -> values.put(BackfillSettings.PARTITION_COLUMNS_SETTING, columns));
+    this.job = job.withSettings(values);
+    settings = new JobSettings(values);
+    partitionColumns = OutputOptions.fromSettings(settings).partitionColumns();
   }
 
   /** Returns {@code job}, with the settings of a backfill if its output is a partition. */
@@ -184,7 +191,7 @@ final class OutputLayout {
             .map(schema -> TableBinding.describeColumns(schema, true))
             .orElse(names.stream().map(":"::concat).toList()));
     if (!names.isEmpty()) {
-      checkPartitionColumns(List.of(names));
+      checkPartitionColumns(partitionColumns, List.of(names));
       checkNoPathColumn(names);
     }
   }
@@ -226,15 +233,16 @@ final class OutputLayout {
       if (stage.isPublished()) {
         var merged =
             new JobSettings(PipelineGraph.mergeSettings(settings.values(), stage.settings()));
-        Optional<TableSchema> declared = OutputOptions.fromSettings(merged).findDeclaredSchema();
+        OutputOptions options = OutputOptions.fromSettings(merged);
+Optional<TableSchema> declared = options.findDeclaredSchema();
         List<TableSchema> schemas =
-            declared.map(List::of).orElseGet(() -> rows.listPossibleSchemas(hasReducers));
+            declared.map(List::of).orElseGet(() -> rows.listPossibleSchemas(hasReducers).stream().map(options::spellNames).toList());
         List<List<String>> possibleColumns = schemas.stream().map(TableSchema::names).toList();
         for (TableSchema schema : writesTable ? schemas : List.<TableSchema>of()) {
           tableColumns.add(
               TableBinding.describeColumns(schema, declared.isPresent() || rows.hasExactTypes()));
         }
-        checkPartitionColumns(possibleColumns);
+        checkPartitionColumns(options.partitionColumns(), possibleColumns);
         if (stage.name().isEmpty() || stage.name().equals(tableName)) {
           checkNoPathColumn(
               possibleColumns.isEmpty() ? rows.listGroupColumns() : possibleColumns.getFirst());
@@ -263,9 +271,9 @@ final class OutputLayout {
     }
   }
 
-  private void checkPartitionColumns(List<List<String>> possibleColumns) {
+  private void checkPartitionColumns(List<String> names, List<List<String>> possibleColumns) {
     possibleColumns.forEach(columnNames::addAll);
-    for (String name : partitionColumns) {
+    for (String name : names) {
       if (!possibleColumns.isEmpty()
           && possibleColumns.stream().noneMatch(columns -> hasColumn(columns, name))) {
         throw new IllegalArgumentException(

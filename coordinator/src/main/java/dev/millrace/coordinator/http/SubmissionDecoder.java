@@ -39,7 +39,7 @@ final class SubmissionDecoder {
               "command\\.archives",
               "input\\.(header|minRangeBytes|columns\\.\\d+)",
               "input\\.([\\w-]+\\.)?(format|encoding|delimiter|quoting|header-line|repeated-header|decimal-separator|where)",
-              "output\\.(format|header|compression|partition-by|backfill|columns(\\..+)?|allow-schema-change)",
+              "output\\.(format|header|snake-case|compression|partition-by|backfill|columns(\\..+)?|allow-schema-change)",
               "partition\\.boundaries",
               "output\\.(mode|overwrite-where|table-columns)",
               "catalog\\..+",

@@ -35,6 +35,13 @@ public final class EncodedRow {
     offsets[columnCount] = offset + end - start;
   }
 
+  /** Gives the columns the names of {@code schema}, which must have their types. */
+  public void renameColumns(TableSchema schema) {
+    for (int index = 0; index < columnCount; index++) {
+      columns[index] = schema.columns().get(index);
+    }
+  }
+
   public int getColumnCount() {
     return columnCount;
   }

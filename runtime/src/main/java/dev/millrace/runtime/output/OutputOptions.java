@@ -1,5 +1,6 @@
 package dev.millrace.runtime.output;
 
+import dev.millrace.format.encoding.EncodedRow;
 import dev.millrace.format.encoding.RowWriter;
 import dev.millrace.format.encoding.TableSchema;
 import dev.millrace.format.parquet.writer.ParquetWriter;
@@ -34,8 +35,10 @@ public record OutputOptions(
     OutputCompression compression,
     boolean hasHeader,
     List<String> partitionColumns,
-    String declaredColumns) {
+    String declaredColumns,
+    boolean usesSnakeCase) {
   private static final String COLUMNS = "output.columns";
+  private static final String SNAKE_CASE = "output.snake-case";
   private static final String FORMAT = BackfillSettings.FORMAT_SETTING;
   private static final String HEADER = BackfillSettings.HEADER_SETTING;
   private static final String PARTITION_COLUMNS = BackfillSettings.PARTITION_COLUMNS_SETTING;
@@ -73,7 +76,7 @@ public record OutputOptions(
       OutputCompression compression,
       boolean hasHeader,
       List<String> partitionColumns) {
-    this(format, compression, hasHeader, partitionColumns, "");
+    this(format, compression, hasHeader, partitionColumns, "", false);
   }
 
   /** Returns the name of the setting with the declared columns of one stage of a pipeline. */
@@ -88,13 +91,14 @@ public record OutputOptions(
         settings.isEnabled(HEADER),
         settings
             .getValue(PARTITION_COLUMNS)
+            .filter(names -> !names.isEmpty())
             .map(names -> List.of(names.split(",")))
             .orElse(List.of()),
         new StageSettings(settings)
             .findName()
             .flatMap(name -> settings.getValue(getColumnsSetting(name)))
             .or(() -> settings.getValue(COLUMNS))
-            .orElse(""));
+            .orElse(""), settings.isEnabled(SNAKE_CASE));
   }
 
   /** Adds the options that differ from the defaults. */
@@ -105,6 +109,9 @@ public record OutputOptions(
     }
     if (!declaredColumns.isEmpty()) {
       settings = settings.withValue(COLUMNS, declaredColumns);
+    }
+    if (usesSnakeCase) {
+      settings = settings.withValue(SNAKE_CASE, "true");
     }
     if (hasHeader) {
       settings = settings.withValue(HEADER, "true");
@@ -121,7 +128,7 @@ public record OutputOptions(
   public RowSink createPreview(RowSink destination) {
     OutputFormat shown = format == OutputFormat.PARQUET ? OutputFormat.JSON : format;
     var options =
-        new OutputOptions(shown, OutputCompression.NONE, hasHeader, List.of(), declaredColumns);
+        new OutputOptions(shown, OutputCompression.NONE, hasHeader, List.of(), declaredColumns, usesSnakeCase);
     return options.needsColumns()
         ? createSink(schema -> options.createWriter(schema, destination))
         : destination;
@@ -143,7 +150,29 @@ public record OutputOptions(
                 .<RowWriter>map(
                     declared ->
                         new DeclaredColumns(written, declared, writerFactory.apply(declared)))
-                .orElseGet(() -> writerFactory.apply(written)));
+                .orElseGet(() -> usesSnakeCase ? createRenamingWriter(spellNames(written), writerFactory) : writerFactory.apply(written)));
+  }
+
+  /** Text formats take the names inside a nested value from the row. */
+  private static RowWriter createRenamingWriter(TableSchema schema, Function<TableSchema, RowWriter> writerFactory) {
+    RowWriter writer = writerFactory.apply(schema);
+    return new RowWriter() {
+      @Override
+      public void writeRow(EncodedRow row) {
+        row.renameColumns(schema);
+        writer.writeRow(row);
+      }
+
+      @Override
+      public void finish() {
+        writer.finish();
+      }
+    };
+  }
+
+  /** Returns the columns that a job's code writes, as they are named in the files. */
+  public TableSchema spellNames(TableSchema written) {
+    return usesSnakeCase ? written.toSnakeCase() : written;
   }
 
   /** Returns whether the files hold the names of their columns. */

@@ -178,7 +178,7 @@ public final class TaskOutput implements AutoCloseable {
       if (declared.isPresent()) {
         table.setExpectedColumns(List.of(), declared.get().columns());
       } else {
-        table.findInferredSchema().ifPresent(this::reportSchema);
+        table.findInferredSchema().map(options::spellNames).ifPresent(this::reportSchema);
       }
       if (target != null
           || (current != null

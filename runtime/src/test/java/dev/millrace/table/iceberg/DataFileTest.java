@@ -109,7 +109,7 @@ class DataFileTest {
         new TaskOutput(
             storage,
             new OutputOptions(
-                OutputFormat.PARQUET, OutputCompression.NONE, false, List.of(), column),
+                OutputFormat.PARQUET, OutputCompression.NONE, false, List.of(), column, false),
             (_, _) -> StoragePath.of(directory.resolve(UUID.randomUUID().toString())),
             context,
             new TaskOutput.Limits(TaskOutput.Limits.MAX_BUFFER_BYTES, _ -> {}))) {

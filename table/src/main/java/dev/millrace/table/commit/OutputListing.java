@@ -1,5 +1,6 @@
 package dev.millrace.table.commit;
 
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -29,6 +30,8 @@ import java.util.concurrent.ConcurrentSkipListSet;
  */
 public record OutputListing(
     NavigableMap<String, LocatedStatus> files, NavigableMap<String, FileStatus> directories) {
+  private static final Pattern HIVE_FILE = Pattern.compile("\\d{6}_\\d+(_copy_\\d+)?(\\.\\w+)*");
+
   private static final int MAX_DEPTH = 32;
 
   /** A job writes no more files than this, and a longer listing could exhaust the heap. */
@@ -149,5 +152,10 @@ public record OutputListing(
 
   static boolean isPart(FileStatus file) {
     return file.kind() == FileStatus.Kind.FILE && file.path().getName().startsWith("part-");
+  }
+
+  /** Returns whether {@code --overwrite} may delete a file: a part, or a data file of Hive. */
+  static boolean isReplaceable(FileStatus file) {
+    return isPart(file) || (file.kind() == FileStatus.Kind.FILE && HIVE_FILE.matcher(file.path().getName()).matches());
   }
 }

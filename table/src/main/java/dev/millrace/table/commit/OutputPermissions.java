@@ -51,7 +51,7 @@ public final class OutputPermissions {
         .files()
         .forEach(
             (path, entry) -> {
-              if (OutputListing.isPart(entry.status())) {
+              if (OutputListing.isReplaceable(entry.status())) {
                 addTemplate(fileTemplates, path, entry.status());
               }
             });

@@ -52,7 +52,7 @@ record ReplacedOutput(FileStatus root, OutputListing listing) {
               }
               boolean isMarker =
                   !file.isDirectory() && MARKER_NAME.matcher(file.path().getName()).matches();
-              if (!OutputListing.isPart(file)
+              if (!OutputListing.isReplaceable(file)
                   && !isMarker
                   && !Announcements.isAnnouncement(file)
                   && !StagingLayout.isBadRecordDirectory(file)) {
@@ -168,7 +168,7 @@ record ReplacedOutput(FileStatus root, OutputListing listing) {
         .forEach(
             (path, entry) -> {
               int end = path.lastIndexOf('/');
-              if (OutputListing.isPart(entry.status()) && (end >= 0 || root.path().isPartition())) {
+              if (OutputListing.isReplaceable(entry.status()) && (end >= 0 || root.path().isPartition())) {
                 partitions.add(
                     IncompleteNames.unescapeDots(
                         end >= 0 ? path.substring(0, end) : root.path().getName()));
