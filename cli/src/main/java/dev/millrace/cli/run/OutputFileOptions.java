@@ -1,7 +1,5 @@
 package dev.millrace.cli.run;
 
-import java.util.Optional;
-import dev.millrace.table.layout.BackfillSettings;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.format.record.JobSettings;
@@ -10,11 +8,13 @@ import dev.millrace.runtime.output.DeclaredColumns;
 import dev.millrace.runtime.output.OutputFormat;
 import dev.millrace.runtime.output.OutputOptions;
 import dev.millrace.runtime.output.SchemaCheck;
+import dev.millrace.table.layout.BackfillSettings;
 import dev.millrace.table.pipeline.PipelineGraph;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -78,17 +78,20 @@ final class OutputFileOptions {
       for (String declaration : partitionDeclarations) {
         String names = declaration.substring(declaration.indexOf('=') + 1);
         partitionsByStage
-            .computeIfAbsent(parseStageName("--partition-by", declaration, settings), _ -> new ArrayList<>())
+            .computeIfAbsent(
+                parseStageName("--partition-by", declaration, settings), _ -> new ArrayList<>())
             .addAll(declaration.endsWith("=") ? List.of() : List.of(names.split(",")));
       }
-      List<String> partitionColumns = Objects.requireNonNullElse(partitionsByStage.remove(""), List.of());
+      List<String> partitionColumns =
+          Objects.requireNonNullElse(partitionsByStage.remove(""), List.of());
       settings = addStagePartitions(settings, partitionsByStage);
       return new OutputOptions(
               format,
               Objects.requireNonNullElse(compression, defaultCompression),
               hasHeader,
               partitionColumns,
-              columns, usesSnakeCase)
+              columns,
+              usesSnakeCase)
           .addToSettings(settings);
     } catch (IllegalArgumentException e) {
       throw new CommandException(ExitCode.USAGE, e.getMessage(), e);
@@ -96,15 +99,27 @@ final class OutputFileOptions {
   }
 
   /** A stage's own settings take precedence over the job's. */
-  private static JobSettings addStagePartitions(JobSettings settings, Map<String, List<String>> columnsByStage) {
+  private static JobSettings addStagePartitions(
+      JobSettings settings, Map<String, List<String>> columnsByStage) {
     if (columnsByStage.isEmpty()) {
       return settings;
     }
     List<PipelineGraph.Stage> stages = new ArrayList<>();
-    for (PipelineGraph.Stage stage : PipelineGraph.fromSettings(settings.values()).orElseThrow().stages()) {
+    for (PipelineGraph.Stage stage :
+        PipelineGraph.fromSettings(settings.values()).orElseThrow().stages()) {
       Map<String, String> own = new TreeMap<>(stage.settings());
-      Optional.ofNullable(columnsByStage.get(stage.name())).ifPresent(columns -> own.put(BackfillSettings.PARTITION_COLUMNS_SETTING, String.join(",", columns)));
-      stages.add(new PipelineGraph.Stage(stage.name(), stage.sources(), stage.lookups(), stage.reducerCount(), stage.isPublished(), own));
+      Optional.ofNullable(columnsByStage.get(stage.name()))
+          .ifPresent(
+              columns ->
+                  own.put(BackfillSettings.PARTITION_COLUMNS_SETTING, String.join(",", columns)));
+      stages.add(
+          new PipelineGraph.Stage(
+              stage.name(),
+              stage.sources(),
+              stage.lookups(),
+              stage.reducerCount(),
+              stage.isPublished(),
+              own));
     }
     Map<String, String> values = new TreeMap<>(settings.values());
     values.putAll(new PipelineGraph(stages).toSettings());
@@ -114,8 +129,12 @@ final class OutputFileOptions {
   /** Returns the published stage before the = of an option's value, or "" without one. */
   private static String parseStageName(String option, String value, JobSettings settings) {
     String name = value.substring(0, Math.max(0, value.indexOf('=')));
-    if (!name.isEmpty() && PipelineGraph.fromSettings(settings.values()).stream().flatMap(graph -> graph.stages().stream()).noneMatch(stage -> stage.isPublished() && stage.name().equals(name))) {
-      throw new IllegalArgumentException(option + " names the stage " + name + ", which the job does not publish");
+    if (!name.isEmpty()
+        && PipelineGraph.fromSettings(settings.values()).stream()
+            .flatMap(graph -> graph.stages().stream())
+            .noneMatch(stage -> stage.isPublished() && stage.name().equals(name))) {
+      throw new IllegalArgumentException(
+          option + " names the stage " + name + ", which the job does not publish");
     }
     return name;
   }

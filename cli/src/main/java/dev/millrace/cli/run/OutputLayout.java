@@ -81,8 +81,11 @@ final class OutputLayout {
     Map<String, String> values = new TreeMap<>(job.program().settings());
     PipelineGraph.fromSettings(values).stream()
         .flatMap(graph -> graph.stages().stream())
-        .filter(stage -> writesTable || (!pathPartitions.isEmpty() && stage.name().equals(tableName)))
-        .flatMap(stage -> Stream.ofNullable(stage.settings().get(BackfillSettings.PARTITION_COLUMNS_SETTING)))
+        .filter(
+            stage -> writesTable || (!pathPartitions.isEmpty() && stage.name().equals(tableName)))
+        .flatMap(
+            stage ->
+                Stream.ofNullable(stage.settings().get(BackfillSettings.PARTITION_COLUMNS_SETTING)))
         .forEach(columns -> values.put(BackfillSettings.PARTITION_COLUMNS_SETTING, columns));
     this.job = job.withSettings(values);
     settings = new JobSettings(values);
@@ -234,9 +237,15 @@ final class OutputLayout {
         var merged =
             new JobSettings(PipelineGraph.mergeSettings(settings.values(), stage.settings()));
         OutputOptions options = OutputOptions.fromSettings(merged);
-Optional<TableSchema> declared = options.findDeclaredSchema();
+        Optional<TableSchema> declared = options.findDeclaredSchema();
         List<TableSchema> schemas =
-            declared.map(List::of).orElseGet(() -> rows.listPossibleSchemas(hasReducers).stream().map(options::spellNames).toList());
+            declared
+                .map(List::of)
+                .orElseGet(
+                    () ->
+                        rows.listPossibleSchemas(hasReducers).stream()
+                            .map(options::spellNames)
+                            .toList());
         List<List<String>> possibleColumns = schemas.stream().map(TableSchema::names).toList();
         for (TableSchema schema : writesTable ? schemas : List.<TableSchema>of()) {
           tableColumns.add(

@@ -258,6 +258,14 @@ public final class JobFormatter {
                 formatDuration(time.shufflingMillis()),
                 formatDuration(time.writingMillis()),
                 formatDuration(time.committingMillis())));
+    if (time.stallMillis() > 0) {
+      table.addRow(
+          "Slow key",
+          "A reducer paused for "
+              + formatDuration(time.stallMillis())
+              + ". "
+              + time.stallDescription());
+    }
     for (TimeBreakdown.WorkerCostView worker : time.workers()) {
       table.addRow(
           worker.lost() ? "Lost worker" : "Slow worker",

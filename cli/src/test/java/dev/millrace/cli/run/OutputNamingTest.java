@@ -1,11 +1,13 @@
 package dev.millrace.cli.run;
 
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+
 class OutputNamingTest extends LocalRunFixture {
   private static final String PIPELINE =
       """
@@ -29,7 +31,19 @@ class OutputNamingTest extends LocalRunFixture {
   @Test
   void partitionsOneStageInSnakeCaseAndReplacesAPartitionOfHive() throws IOException {
     writeInput("days", "1\n");
-    List<Object> command = List.of("run", writeFile("Two.java", PIPELINE), "--sequential", "--input", input, "--snake-case", "--partition-by", "daily=dt", "--output-format", "json", "--output");
+    List<Object> command =
+        List.of(
+            "run",
+            writeFile("Two.java", PIPELINE),
+            "--sequential",
+            "--input",
+            input,
+            "--snake-case",
+            "--partition-by",
+            "daily=dt",
+            "--output-format",
+            "json",
+            "--output");
     String columns = "\"http_url_count\":1,\"keptName\":2,\"line_items\":[{\"unit_price\":3}]}";
 
     assertThat(runCommand(command, output).stderr()).isEmpty();

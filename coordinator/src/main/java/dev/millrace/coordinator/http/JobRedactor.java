@@ -56,7 +56,7 @@ record JobRedactor(Caller caller) {
         job.totals(),
         job.attempts(),
         Map.of(),
-        job.time(),
+        job.time() == null ? null : job.time().removeKey(),
         job.phaseMillis(),
         job.milestoneMillis(),
         skewed == null ? null : hideKey(skewed),

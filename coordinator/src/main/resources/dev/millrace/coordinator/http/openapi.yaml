@@ -628,6 +628,8 @@ components:
         writingMillis: {type: integer, format: int64}
         committingMillis: {type: integer, format: int64}
         workers: {type: array, items: {$ref: "#/components/schemas/WorkerCostView"}}
+        stallMillis: {type: integer, format: int64}
+        stallDescription: {type: string}
     WorkerCostView:
       type: object
       properties:

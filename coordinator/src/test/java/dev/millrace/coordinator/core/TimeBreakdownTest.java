@@ -116,4 +116,37 @@ class TimeBreakdownTest {
             });
     assertThat(cluster.runJob(new ModelJob("later", 48, 12)).time().workers()).isEmpty();
   }
+
+  @Test
+  void namesAWorkerWhileItsExecutorAloneIsPaused() {
+    ModelJob job = new ModelJob("job", 1, 0);
+    job.mapCpuMillis = 3_000;
+    job.request.setBackupsEnabled(false);
+    cluster.submitJob(job);
+    cluster.runFor(1_000);
+    cluster.workers.getFirst().freezeExecutor();
+    cluster.runFor(7_000);
+
+    assertThat(cluster.getStatus(job).time().workers())
+        .singleElement()
+        .satisfies(worker -> assertThat(worker.taskMillis()).isBetween(5_500L, 7_000L));
+  }
+
+  @Test
+  void namesAWorkerForTheSlotsThatWereAvoided() {
+    cluster.workers.getFirst().cpuSlowdown = 10;
+    cluster.runJob(new ModelJob("first", 48, 2));
+
+    JobStatus status = cluster.runJob(new ModelJob("second", 480, 2));
+
+    assertThat(status.time().workers())
+        .singleElement()
+        .satisfies(
+            worker -> {
+              assertThat(worker.workerId()).isEqualTo("worker-0");
+              assertThat(worker.taskMillis())
+                  .isBetween(
+                      status.summary().elapsedMillis() * 7 / 10, status.summary().elapsedMillis());
+            });
+  }
 }

@@ -1,9 +1,9 @@
 package dev.millrace.format.encoding;
 
-import java.util.Locale;
 import dev.millrace.format.vector.ColumnNames;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 
 /** The columns of a task's output, with distinct names. */
@@ -31,12 +31,27 @@ public record TableSchema(List<String> names, List<EncodedColumn> columns) {
 
   /** Spells each name that no {@code @Column} declares in snake case, at any depth. */
   public TableSchema toSnakeCase() {
-    return nameColumns(columns.stream().map(column -> new EncodedColumn(toSnakeCase(column.type()), column.encoding(), column.isLast(), column.isUntyped())).toList());
+    return nameColumns(
+        columns.stream()
+            .map(
+                column ->
+                    new EncodedColumn(
+                        toSnakeCase(column.type()),
+                        column.encoding(),
+                        column.isLast(),
+                        column.isUntyped()))
+            .toList());
   }
 
   private static DataType toSnakeCase(DataType type) {
-    String name = type.name().replaceAll("(?<=[\\p{Ll}\\d])(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll})", "_");
-    return new DataType(type.kind(), type.javaClass(), name.toLowerCase(Locale.ROOT), type.components().stream().map(TableSchema::toSnakeCase).toList(), type.annotations());
+    String name =
+        type.name().replaceAll("(?<=[\\p{Ll}\\d])(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll})", "_");
+    return new DataType(
+        type.kind(),
+        type.javaClass(),
+        name.toLowerCase(Locale.ROOT),
+        type.components().stream().map(TableSchema::toSnakeCase).toList(),
+        type.annotations());
   }
 
   /** Components of one record are declared together, so only equal names of theirs collide. */

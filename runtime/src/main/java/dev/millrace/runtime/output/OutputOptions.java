@@ -98,7 +98,8 @@ public record OutputOptions(
             .findName()
             .flatMap(name -> settings.getValue(getColumnsSetting(name)))
             .or(() -> settings.getValue(COLUMNS))
-            .orElse(""), settings.isEnabled(SNAKE_CASE));
+            .orElse(""),
+        settings.isEnabled(SNAKE_CASE));
   }
 
   /** Adds the options that differ from the defaults. */
@@ -128,7 +129,8 @@ public record OutputOptions(
   public RowSink createPreview(RowSink destination) {
     OutputFormat shown = format == OutputFormat.PARQUET ? OutputFormat.JSON : format;
     var options =
-        new OutputOptions(shown, OutputCompression.NONE, hasHeader, List.of(), declaredColumns, usesSnakeCase);
+        new OutputOptions(
+            shown, OutputCompression.NONE, hasHeader, List.of(), declaredColumns, usesSnakeCase);
     return options.needsColumns()
         ? createSink(schema -> options.createWriter(schema, destination))
         : destination;
@@ -150,11 +152,16 @@ public record OutputOptions(
                 .<RowWriter>map(
                     declared ->
                         new DeclaredColumns(written, declared, writerFactory.apply(declared)))
-                .orElseGet(() -> usesSnakeCase ? createRenamingWriter(spellNames(written), writerFactory) : writerFactory.apply(written)));
+                .orElseGet(
+                    () ->
+                        usesSnakeCase
+                            ? createRenamingWriter(spellNames(written), writerFactory)
+                            : writerFactory.apply(written)));
   }
 
   /** Text formats take the names inside a nested value from the row. */
-  private static RowWriter createRenamingWriter(TableSchema schema, Function<TableSchema, RowWriter> writerFactory) {
+  private static RowWriter createRenamingWriter(
+      TableSchema schema, Function<TableSchema, RowWriter> writerFactory) {
     RowWriter writer = writerFactory.apply(schema);
     return new RowWriter() {
       @Override

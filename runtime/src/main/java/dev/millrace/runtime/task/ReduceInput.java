@@ -11,6 +11,7 @@ import dev.millrace.shuffle.segment.RecordCursor;
 import dev.millrace.shuffle.segment.RecordHasher;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ final class ReduceInput extends SortedRecords {
   private final TaskContext context;
   private final AtomicLong publishedRecordCount;
   private final @Nullable RecordPrefix prefix;
+  private final @Nullable ToIntFunction<byte[]> groupLengthFunction;
   private final RecordHasher hasher = new RecordHasher();
   private final byte[] batchBytes = new byte[BATCH_BYTES + 2 * MAX_COPIED_BYTES];
   private final int[] entries = new int[BATCH_RECORD_COUNT * FIELD_COUNT];
@@ -60,7 +62,9 @@ final class ReduceInput extends SortedRecords {
   private boolean hasPendingValue;
 
   private long keyCount;
-  private long keyRecordCount;
+  private long keyRecordCount; // With a secondary sort, of the key's group.
+  private long groupCount;
+  private byte[] groupPrefix = new byte[0];
   private long heaviestKeyNumber;
   private long heaviestKeyRecordCount;
   private int heaviestKeyLength;
@@ -69,10 +73,12 @@ final class ReduceInput extends SortedRecords {
   /** Creates an input that copies its first records to {@code prefix}. */
   ReduceInput(
       LoserTree tree,
+      JobProgram program,
       TaskContext context,
       AtomicLong publishedRecordCount,
       @Nullable RecordPrefix prefix) {
     this.tree = tree;
+    groupLengthFunction = program.findGroupLengthFunction().orElse(null);
     this.context = context;
     this.publishedRecordCount = publishedRecordCount;
     this.prefix = prefix;
@@ -177,7 +183,10 @@ final class ReduceInput extends SortedRecords {
     entries[entry + VALUE_LENGTH] = cursor.getValueLength();
     if (startsKey) {
       keyCount++;
-      keyRecordCount = 0;
+      if (groupLengthFunction == null || tryStartGroup(cursor, groupLengthFunction)) {
+        groupCount++;
+        keyRecordCount = 0;
+      }
     }
     if (++keyRecordCount > heaviestKeyRecordCount) {
       updateHeaviestKey(cursor);
@@ -185,6 +194,17 @@ final class ReduceInput extends SortedRecords {
     startsKey = false;
     hasPendingValue = false;
     return entry + FIELD_COUNT;
+  }
+
+  private boolean tryStartGroup(RecordCursor cursor, ToIntFunction<byte[]> lengthFunction) {
+    int length = Math.min(groupPrefix.length, cursor.getKeyLength());
+    if (groupCount > 0
+        && Arrays.equals(groupPrefix, 0, groupPrefix.length, cursor.getKeyBytes(), 0, length)) {
+      return false;
+    }
+    byte[] key = Arrays.copyOf(cursor.getKeyBytes(), cursor.getKeyLength());
+    groupPrefix = Arrays.copyOf(key, lengthFunction.applyAsInt(key));
+    return true;
   }
 
   private void hashRecords() {
@@ -217,8 +237,8 @@ final class ReduceInput extends SortedRecords {
 
   private void updateHeaviestKey(RecordCursor cursor) {
     heaviestKeyRecordCount = keyRecordCount;
-    if (heaviestKeyNumber != keyCount) {
-      heaviestKeyNumber = keyCount;
+    if (heaviestKeyNumber != groupCount) {
+      heaviestKeyNumber = groupCount;
       heaviestKeyLength = cursor.getKeyLength();
       heaviestKey =
           Arrays.copyOf(cursor.getKeyBytes(), Math.min(heaviestKeyLength, MAX_RETAINED_KEY_BYTES));

@@ -108,7 +108,13 @@ public final class ReduceTask implements TaskAttempt {
     try (RunStore runs = segments.takePartition(definition.taskIndex())) {
       RecordPrefix prefix =
           definition.verifiesPrefix() ? new RecordPrefix(getTotals().recordCount()) : null;
-      var input = new ReduceInput(runs.mergeAll().getTree(), context, consumedRecordCount, prefix);
+      var input =
+          new ReduceInput(
+              runs.mergeAll().getTree(),
+              definition.program(),
+              context,
+              consumedRecordCount,
+              prefix);
       timer.endPhase("merge");
       definition.program().reduce(context, input, output.getSink());
       summary = input.createSummary(getTotals(), definition.program());
@@ -127,7 +133,9 @@ public final class ReduceTask implements TaskAttempt {
     segments.awaitSegments(context);
     timer.endPhase("fetch");
     try (RunStore runs = segments.takePartition(definition.taskIndex())) {
-      var input = new ReduceInput(runs.mergeAll().getTree(), context, consumedRecordCount, null);
+      var input =
+          new ReduceInput(
+              runs.mergeAll().getTree(), definition.program(), context, consumedRecordCount, null);
       timer.endPhase("merge");
       definition.program().reduce(context, input, (_, _, _, _) -> {});
       checkAllConsumed(consumedRecordCount.get());

@@ -74,6 +74,8 @@ class WebUiFailoverIT extends WebUiTestBase {
       assertThat(browser.getCurrentUrl()).isEqualTo(urls.get(1) + "/#/jobs/running");
       running.openGate();
       waitForText("Committed");
+      browser.navigate().back();
+      waitForText("Deadlines at risk");
       browser.get(urls.get(1) + "/#/jobs/ended");
       waitForText("its timeline was not kept");
       browser.findElement(By.linkText("Workers")).click();

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -23,6 +24,45 @@ import org.openqa.selenium.logging.LogType;
 @Execution(ExecutionMode.CONCURRENT)
 class WebUiIT extends WebUiTestBase {
   private static final String MARKUP_NAME = "<script>alert(1)</script><b>bold</b>";
+
+  /** Lists the tones whose badges, the text with the least contrast, miss WCAG's 4.5:1. */
+  private static final String LOW_CONTRAST_SCRIPT =
+      """
+      const context = document.createElement("canvas").getContext("2d");
+      const getLuminance = (color) => {
+        context.fillStyle = color;
+        context.fillRect(0, 0, 1, 1);
+        const [red, green, blue] = [...context.getImageData(0, 0, 1, 1).data].map(
+          (value) => ((value / 255 + 0.055) / 1.055) ** 2.4);
+        return 0.2126 * red + 0.7152 * green + 0.0722 * blue + 0.05;
+      };
+      return ["accent", "success", "warning", "danger", "neutral"].filter((tone) => {
+        const badge = document.body.appendChild(document.createElement("span"));
+        badge.className = `badge ${tone}`;
+        const { color, backgroundColor } = getComputedStyle(badge);
+        return getLuminance(backgroundColor) / getLuminance(color) < 4.5;
+      });
+      """;
+
+  /** The reducer of key "slow" waits for a file, and so does the next partition of its group. */
+  private static final String SLOW_KEY_JOB =
+      """
+      import dev.millrace.api.*;
+      import java.nio.file.*;
+      @GroupBy("user")
+      public class Slow implements Job<Slow.Key, Long> {
+        record Key(String user, long time) {}
+        private Path gate;
+        public void setUp(JobContext context) { gate = Path.of(context.getParameter("gate", "")); }
+        public void map(Line line, Emitter<Key, Long> output) {
+          for (long time = 0; time < 50_000; time++) output.emit(new Key("slow", time), time);
+        }
+        public void reduce(Key key, Iterable<Long> values, Output output) throws Exception {
+          while (!Files.exists(gate)) Thread.sleep(50);
+          output.write(1);
+        }
+      }
+      """;
 
   /** The pause lets a progress report leave the executor before its heap is full. */
   private static final String HOT_KEY_JOB =
@@ -218,6 +258,33 @@ class WebUiIT extends WebUiTestBase {
   }
 
   @Test
+  void showsASlowKeyItsGroupSizeAndQueuedPartitions() throws Exception {
+    startBrowser();
+    try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
+      String url = cluster.startNodes("--workers", 1).at("/coordinators/0/url").asText();
+      browser.get(cluster.queryJson("ui").get("url").asText());
+      Files.writeString(directory.resolve("input"), "line\n");
+      Path gate = directory.resolve("gate");
+      runJob(
+          cluster,
+          "slow",
+          Files.writeString(directory.resolve("Slow.java"), SLOW_KEY_JOB),
+          "--reducers",
+          32,
+          "--param",
+          "gate=" + gate,
+          "--detach");
+      browser.get(url + "/#/jobs/slow");
+      waitForText("Slow key");
+      assertThat(readText(".timeline")).contains("Queued");
+
+      Files.createFile(gate);
+      waitForText("Committed runs");
+      assertThat(readText("main")).contains("It was reducing key \"slow", "has 50,000 records");
+    }
+  }
+
+  @Test
   void showsExactCountersAndTheCommittedRun() throws Exception {
     startBrowser();
     try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
@@ -241,9 +308,15 @@ class WebUiIT extends WebUiTestBase {
       runJob(cluster, "bill", "--mapper", "false", "--overwrite");
       waitForText("An earlier run committed");
       assertThat(readText(".outputs")).contains("part-00000");
+      waitForText("Committed runs");
+      browser.findElement(By.linkText("Run 1")).click();
+      waitForText("Receipt of run 1");
+      assertThat(readText("main")).contains("9,007,199,254,741,505", "part-00000");
 
       browser.get(url + "/#/jobs/100%");
       waitForText("No job has the ID 100%");
+      assertThat(readText("main")).isEmpty();
+      checkPhoneLayoutAndContrast(url);
     }
   }
 
@@ -291,6 +364,22 @@ class WebUiIT extends WebUiTestBase {
                   .contains("Verification")
                   .doesNotContain("Cancelled"));
     }
+  }
+
+  private void checkPhoneLayoutAndContrast(String url) {
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 360, "height", 700, "deviceScaleFactor", 1, "mobile", false));
+    for (var page :
+        Map.of("/", "bill", "/jobs/bill", "Committed runs", "/workers", "worker-0").entrySet()) {
+      browser.get(url + "/#" + page.getKey());
+      browser.navigate().refresh();
+      waitForText(page.getValue());
+      assertThat((Long) browser.executeScript("return document.documentElement.scrollWidth"))
+          .as(page.getKey())
+          .isLessThanOrEqualTo(360);
+    }
+    assertThat((List<?>) browser.executeScript(LOW_CONTRAST_SCRIPT)).isEmpty();
   }
 
   private void runJob(StartedCluster cluster, String id, Object... program) {

@@ -1,6 +1,5 @@
 package dev.millrace.table.commit;
 
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -20,6 +19,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.regex.Pattern;
 
 /**
  * The files of an output directory and of its partitions' directories.
@@ -156,6 +156,8 @@ public record OutputListing(
 
   /** Returns whether {@code --overwrite} may delete a file: a part, or a data file of Hive. */
   static boolean isReplaceable(FileStatus file) {
-    return isPart(file) || (file.kind() == FileStatus.Kind.FILE && HIVE_FILE.matcher(file.path().getName()).matches());
+    return isPart(file)
+        || (file.kind() == FileStatus.Kind.FILE
+            && HIVE_FILE.matcher(file.path().getName()).matches());
   }
 }

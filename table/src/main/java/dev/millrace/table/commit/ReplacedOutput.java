@@ -168,7 +168,8 @@ record ReplacedOutput(FileStatus root, OutputListing listing) {
         .forEach(
             (path, entry) -> {
               int end = path.lastIndexOf('/');
-              if (OutputListing.isReplaceable(entry.status()) && (end >= 0 || root.path().isPartition())) {
+              if (OutputListing.isReplaceable(entry.status())
+                  && (end >= 0 || root.path().isPartition())) {
                 partitions.add(
                     IncompleteNames.unescapeDots(
                         end >= 0 ? path.substring(0, end) : root.path().getName()));

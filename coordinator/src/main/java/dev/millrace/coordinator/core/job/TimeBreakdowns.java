@@ -7,6 +7,8 @@ import dev.millrace.protocol.log.JobTimes;
 import dev.millrace.protocol.log.JobTotals;
 import dev.millrace.protocol.log.StepTimes;
 import dev.millrace.protocol.log.WorkerCost;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,6 +35,7 @@ final class TimeBreakdowns {
     long committingMillis = times.stream().mapToLong(JobTimes::getCommittingMillis).sum();
     long activeMillis =
         readingMillis + computingMillis + shufflingMillis + writingMillis + committingMillis;
+    JobTimes stalled = Collections.max(times, Comparator.comparingLong(JobTimes::getStallMillis));
     return new TimeBreakdown(
         Math.max(0, elapsedMillis - activeMillis),
         readingMillis,
@@ -40,7 +43,9 @@ final class TimeBreakdowns {
         shufflingMillis,
         writingMillis,
         committingMillis,
-        listWorkerCosts(times));
+        listWorkerCosts(times),
+        stalled.getStallMillis(),
+        stalled.getStallDescription());
   }
 
   /** Gives an activity the same part of each step's running time as it has of its task time. */

@@ -1,20 +1,26 @@
 package dev.millrace.coordinator.core.status;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.GraphListener;
 import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.ProgressMeter;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.AttemptState;
+import dev.millrace.coordinator.core.view.UnfinishedPartition;
 import dev.millrace.protocol.log.JobTimes;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.StepTimes;
 import dev.millrace.protocol.log.TimesRecorded;
 import dev.millrace.protocol.log.WorkerCost;
 import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptPhase;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -33,6 +39,8 @@ public final class TimeRecorder implements GraphListener {
   private static final double MAX_UNLOGGED_FRACTION = 0.02;
 
   private static final int MAX_LISTED_WORKERS = 10;
+  private static final long MIN_PAUSE_MILLIS = 2_000;
+  private static final long MIN_STALL_MILLIS = 5_000;
 
   private static final class Account {
     private final JobTimes.Builder times;
@@ -40,6 +48,12 @@ public final class TimeRecorder implements GraphListener {
 
     /** The worker of each map's latest successful rerun. */
     private final Map<Task, String> rerunWorkerIds = new HashMap<>();
+
+    /** The longest silence of each running attempt's executor, if it has paused. */
+    private final Map<Attempt, Long> pauseMillis = new HashMap<>();
+
+    private long sampleEpochMillis;
+    private int heldSlotCount;
 
     // How the time since updateEpochMillis counts. The rest of it is waiting.
     private double mapFraction;
@@ -117,6 +131,8 @@ public final class TimeRecorder implements GraphListener {
     String workerId = attempt.getWorker().getId();
     long durationMillis = attempt.getEndEpochMillis() - attempt.getStartEpochMillis();
     boolean hasSucceeded = attempt.getState() == AttemptState.SUCCEEDED;
+    Account account = accounts.get(attempt.getJob());
+    Long pauseMillis = account == null ? null : account.pauseMillis.remove(attempt);
     if (attempt.isQueued() && !hasSucceeded) {
       return;
     }
@@ -130,9 +146,16 @@ public final class TimeRecorder implements GraphListener {
           task.getOutputState() == Task.OutputState.MISSING,
           durationMillis);
     } else if (hasSucceeded) {
-      addCost(attempt, workerId, /* isLost= */ false, estimateDelayMillis(attempt, durationMillis));
+      addCost(
+          attempt,
+          workerId,
+          /* isLost= */ false,
+          Math.max(
+              estimateDelayMillis(attempt, durationMillis), requireNonNullElse(pauseMillis, 0L)));
     } else if (isDelayedByWorker(attempt)) {
       addCost(attempt, workerId, attempt.getState() == AttemptState.FAILED, durationMillis);
+    } else if (pauseMillis != null) {
+      addCost(attempt, workerId, /* isLost= */ false, pauseMillis);
     }
   }
 
@@ -200,11 +223,10 @@ public final class TimeRecorder implements GraphListener {
 
   public JobTimes getTimes(Job job) {
     Account account = updateAccount(job);
-    return account
-        .times
-        .clone()
-        .addAllWorkers(listHighestCosts(account.costsByWorkerId.values()))
-        .build();
+    Map<String, WorkerCost> costs = new TreeMap<>(account.costsByWorkerId);
+    account.pauseMillis.forEach(
+        (attempt, millis) -> addIdleCost(costs, attempt.getWorker(), millis));
+    return account.times.clone().addAllWorkers(listHighestCosts(costs.values())).build();
   }
 
   /** Must follow each scheduling pass. */
@@ -214,8 +236,41 @@ public final class TimeRecorder implements GraphListener {
     }
   }
 
+  /** Records what no attempt's end shows: pauses, slow keys and the idle slots of suspects. */
+  private void sampleDelays(Job job, Account account) {
+    long elapsedMillis =
+        Math.min(MIN_PAUSE_MILLIS, clock.getEpochMillis() - account.sampleEpochMillis);
+    account.sampleEpochMillis = clock.getEpochMillis();
+    for (Stage stage : List.of(job.getMaps(), job.getReduces())) {
+      for (Attempt attempt : stage.getRunning()) {
+        ProgressMeter progress = attempt.getProgress();
+        long stalledMillis = progress.getStalledMillis(clock.getActiveMillis());
+        if (progress.getSilentMillis() >= MIN_PAUSE_MILLIS) {
+          account.pauseMillis.merge(attempt, progress.getSilentMillis(), Math::max);
+        } else if (progress.getPhase() == AttemptPhase.REDUCING
+            && stalledMillis > Math.max(MIN_STALL_MILLIS, account.times.getStallMillis())
+            && !account.pauseMillis.containsKey(attempt)
+            && attempt.getWorker().isHealthy()
+            && attempt.toView().partition() instanceof UnfinishedPartition partition) {
+          account.times.setStallMillis(stalledMillis).setStallDescription(partition.description());
+        }
+      }
+    }
+    if (job.getHeldSlotCount() > 0 && !job.getMaps().getPending().isEmpty()) {
+      for (Worker worker : cluster.getSuspectWorkers()) {
+        long idleMillis = (worker.getSlotCount() - worker.getAssignedSlotCount()) * elapsedMillis;
+        // A job is charged the part of the idle slots that it has of all slots.
+        long taskMillis = idleMillis * job.getHeldSlotCount() / Math.max(1, cluster.getSlotCount());
+        addIdleCost(account.costsByWorkerId, worker, taskMillis);
+      }
+    }
+  }
+
   public void logTimesIfDue(Job job) {
     Account account = updateAccount(job);
+    if (clock.getEpochMillis() - account.sampleEpochMillis >= MIN_LOG_INTERVAL_MILLIS) {
+      sampleDelays(job, account);
+    }
     if (account.getRunningMillis() - account.loggedRunningMillis
         >= Math.max(MIN_LOG_INTERVAL_MILLIS, MAX_UNLOGGED_FRACTION * account.loggedRunningMillis)) {
       account.loggedRunningMillis = account.getRunningMillis();
@@ -248,6 +303,9 @@ public final class TimeRecorder implements GraphListener {
     if (account.isCommitting) {
       account.times.setCommittingMillis(account.times.getCommittingMillis() + elapsedMillis);
     }
+    account.times.setSlotMillis(
+        account.times.getSlotMillis() + account.heldSlotCount * elapsedMillis);
+    account.heldSlotCount = job.getHeldSlotCount();
     boolean isMapping = !job.getMaps().getWinners().isComplete();
     account.mapFraction = isMapping ? computeServedFraction(job.getMaps()) : 0;
     account.reduceFraction = isMapping ? 0 : computeServedFraction(job.getReduces());
@@ -283,6 +341,13 @@ public final class TimeRecorder implements GraphListener {
               .setTaskMillis(taskMillis)
               .build();
       getAccount(attempt.getJob()).costsByWorkerId.merge(workerId, cost, TimeRecorder::addCosts);
+    }
+  }
+
+  private static void addIdleCost(Map<String, WorkerCost> costs, Worker worker, long taskMillis) {
+    if (taskMillis > 0) {
+      var cost = WorkerCost.newBuilder().setWorkerId(worker.getId()).setTaskMillis(taskMillis);
+      costs.merge(worker.getId(), cost.build(), TimeRecorder::addCosts);
     }
   }
 

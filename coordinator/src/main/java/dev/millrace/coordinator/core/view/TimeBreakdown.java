@@ -6,6 +6,8 @@ import java.util.List;
  * A job's elapsed time in six parts. See {@code docs/status.md}.
  *
  * @param workers the lost or slow workers that cost the most, in descending order
+ * @param stallMillis the longest time above 5 s for which a reducer consumed no record, or 0
+ * @param stallDescription names its key and partition
  */
 public record TimeBreakdown(
     long waitingMillis,
@@ -14,7 +16,22 @@ public record TimeBreakdown(
     long shufflingMillis,
     long writingMillis,
     long committingMillis,
-    List<WorkerCostView> workers) {
+    List<WorkerCostView> workers,
+    long stallMillis,
+    String stallDescription) {
+  public TimeBreakdown removeKey() {
+    return new TimeBreakdown(
+        waitingMillis,
+        readingMillis,
+        computingMillis,
+        shufflingMillis,
+        writingMillis,
+        committingMillis,
+        workers,
+        stallMillis,
+        "");
+  }
+
   /**
    * What one worker's faults cost a job.
    *

@@ -130,7 +130,10 @@ async function showCurrentPage() {
       sendTokenToTabs(); // Tabs that moved with this one may have arrived first.
     }
     fragment.getAll("unconfirmed").forEach((path) => unconfirmedPaths.add(path));
-    history.replaceState(null, "", `#${fragment.get("page") || "/"}`);
+    // The entries before this one may belong to a coordinator that is gone, so Back gets a new one.
+    const page = fragment.get("page") || "/";
+    history.replaceState(null, "", "#/");
+    if (page !== "/") history.pushState(null, "", `#${page}`);
   }
   if (!getToken()) return showSignIn();
 

@@ -239,7 +239,14 @@ export function createTimeBreakdown({ time, elapsedMillis }) {
       ` ${workerId} cost ${formatDuration(taskMillis)} of task time in ${formatCount(attemptCount)} attempt(s).`,
     ),
   );
-  return createCard("Time", createTable(columns, parts), workers);
+  const stall =
+    time.stallMillis > 0 &&
+    createElement(
+      "p",
+      createBadge("SLOW_KEY", "warning"),
+      ` A reducer paused for ${formatDuration(time.stallMillis)}. ${time.stallDescription}`,
+    );
+  return createCard("Time", createTable(columns, parts), workers, stall);
 }
 
 export function createCounters(job, isVisible) {

@@ -2,6 +2,7 @@
 
 /** In drawing order, so that rare events lie on top. Each key is also a color in style.css. */
 export const CATEGORY_LABELS = {
+  queued: "Queued",
   map: "Map",
   reduce: "Reduce",
   cancelled: "Cancelled or preempted",
@@ -18,6 +19,7 @@ export const isVerificationReference = ({ state, message }) =>
 
 function categorizeAttempt(attempt) {
   const { kind, reason, state } = attempt;
+  if (state === "RUNNING" && attempt.phase === "WAITING_IN_GROUP") return "queued";
   if (state === "FAILED") return "failed";
   if (state === "LOST" || state === "OUTPUT_LOST") return "lost";
   if (reason === "VERIFICATION" || isVerificationReference(attempt)) return "verification";
