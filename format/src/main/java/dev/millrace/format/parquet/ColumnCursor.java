@@ -2,6 +2,7 @@ package dev.millrace.format.parquet;
 
 import dev.millrace.format.parquet.ParquetFile.Group;
 import dev.millrace.storage.FileRange;
+import dev.millrace.storage.replica.ReplicaReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Decodes the columns of one binder in some row groups, a batch at a time. */
 final class ColumnCursor implements Closeable {
   /** The limit on the stored bytes of all columns in memory, unless their pages are longer. */
-  static final int BUFFER_BYTES = 32 << 20;
+  static final int BUFFER_BYTES = ReplicaReader.getDefaultWindowBytes();
 
   private static final int MIN_WINDOW_BYTES = 64 << 10;
 

@@ -29,7 +29,12 @@ public final class ReplicaReader implements AutoCloseable {
 
   /** Creates a reader whose window suits a task's memory. */
   public ReplicaReader() {
-    this((int) Math.min(MAX_WINDOW_BYTES, getTaskMemoryBytes() / HEAP_TO_WINDOW_RATIO));
+    this(getDefaultWindowBytes());
+  }
+
+  /** Returns how many bytes a task may hold in each of its few buffers of stored data. */
+  public static int getDefaultWindowBytes() {
+    return (int) Math.min(MAX_WINDOW_BYTES, getTaskMemoryBytes() / HEAP_TO_WINDOW_RATIO);
   }
 
   static long getTaskMemoryBytes() {

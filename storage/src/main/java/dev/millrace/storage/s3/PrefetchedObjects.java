@@ -3,6 +3,7 @@ package dev.millrace.storage.s3;
 import dev.millrace.storage.FileRange;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.PinnedFile;
+import dev.millrace.storage.replica.ReplicaReader;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
@@ -18,7 +19,7 @@ import java.util.concurrent.Future;
 /** Small objects that one request reads in the background, for any later ranges. Thread-safe. */
 final class PrefetchedObjects {
   private static final int MAX_OBJECT_BYTES = 8 << 20;
-  private static final int MAX_TOTAL_BYTES = 24 << 20;
+  private static final int MAX_TOTAL_BYTES = ReplicaReader.getDefaultWindowBytes() / 4 * 3;
 
   private record Entry(Future<byte[]> content, int holderCount) {}
 

@@ -5,6 +5,7 @@ import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
+import dev.millrace.storage.replica.ReplicaReader;
 import java.io.ByteArrayInputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -35,7 +36,8 @@ final class S3Output extends StorageOutput {
   private static final String NONCE_KEY = "millrace-nonce";
   private static final int PART_BYTES = 8 << 20;
   private static final int MAX_SMALL_OBJECT_BYTES = 256 << 10;
-  private static final int MAX_RUNNING_PART_COUNT = 3;
+  private static final int MAX_RUNNING_PART_COUNT =
+      Math.max(1, ReplicaReader.getDefaultWindowBytes() / PART_BYTES - 1);
 
   /** Parts grow, so that S3's limit of 10,000 allows 430 GiB. */
   private static final int PART_COUNT_PER_SIZE = 1_000;

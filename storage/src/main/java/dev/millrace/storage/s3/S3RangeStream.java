@@ -4,6 +4,7 @@ import dev.millrace.storage.BulkInputStream;
 import dev.millrace.storage.FileRange;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.replica.ChunkPool;
+import dev.millrace.storage.replica.ReplicaReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -21,19 +22,19 @@ import software.amazon.awssdk.core.exception.SdkException;
  */
 @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole chunk of the pool.
 final class S3RangeStream extends BulkInputStream {
-  private static final int MAX_REQUEST_BYTES = 8 << 20;
+  private static final int WINDOW_BYTES = ReplicaReader.getDefaultWindowBytes();
+  private static final int MAX_REQUEST_BYTES = Math.max(1 << 20, WINDOW_BYTES / 4);
 
   /** Receiving this much takes about the CPU time of one more request. */
   private static final int MAX_GAP_BYTES = 256 << 10;
 
   private static final int MAX_WINDOW_REQUEST_COUNT = 16;
-  private static final long WINDOW_BYTES = 32 << 20;
 
   /** A connection that needs longer for a chunk is replaced. */
   private static final long MAX_CHUNK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final ChunkPool CHUNKS =
-      new ChunkPool((int) (WINDOW_BYTES / ChunkPool.CHUNK_BYTES));
+      new ChunkPool(Math.ceilDiv(WINDOW_BYTES, ChunkPool.CHUNK_BYTES));
 
   /** One GET. Its ranges ascend, and the bytes between them are dropped. */
   private static final class Request {
