@@ -17,14 +17,14 @@ final class FrameType {
   /** To Python: URI, path, and the columns of a {@link TableEncoder}. */
   static final byte TABLE = 'U';
 
-  /** To Python: a pickled list of tuples, each with a key's columns and its totals. */
-  static final byte TOTALS = 'X';
+  /**
+   * To Python: a pickled list of tuples. Each has an encoded key and some of its encoded values, or
+   * with aggregates a key's columns and its totals.
+   */
+  static final byte GROUPS = 'V';
 
   /** From Python: a 32-bit row count above 0, and a {@link ColumnVector} for each column. */
   static final byte PAIRS = 'A';
-
-  /** To Python: a key and some of its values. */
-  static final byte VALUES = 'V';
 
   /** From Python: alternating keys and values. */
   static final byte RECORDS = 'R';

@@ -2,6 +2,7 @@ package dev.millrace.runtime.python;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.function.BooleanSupplier;
 import dev.millrace.format.record.InputChunk;
 import dev.millrace.format.record.InputSource;
 import dev.millrace.format.record.SortedRecords;
@@ -27,6 +28,7 @@ final class FrameWriter {
   private final ByteBlock recordBounds = new ByteBlock();
   private boolean parametersSent;
   private boolean keyHasValues;
+  private boolean hasEnded;
 
   FrameWriter(Map<String, String> parameters) {
     parameters.forEach(
@@ -78,26 +80,36 @@ final class FrameWriter {
   }
 
   PipeProtocol.Producer produceTotals(SortedRecords input, AggregatedPairs pairs) {
-    var pickle = new PickleWriter();
-    keyHasValues = input.nextKey();
-    return block -> {
-      writeParametersOnce(block);
-      if (keyHasValues) {
-        pickle.startList(List.of());
-        for (; keyHasValues && !pickle.isFull(); keyHasValues = input.nextKey()) {
-          pickle.writeTuple(pairs.foldGroup(input));
-        }
-        addPart(pickle.finishList());
-        writeFrame(FrameType.TOTALS, block);
-      }
-    };
+    var pickle = new PickleWriter(/* hasObjects= */ true);
+    return produceTuples(
+        pickle,
+        () -> {
+          boolean hasKey = input.nextKey();
+          if (hasKey) {
+            pickle.writeTuple(pairs.foldGroup(input));
+          }
+          return hasKey;
+        });
   }
 
   PipeProtocol.Producer produceGroups(SortedRecords input, Consumer<SortedRecords> keyListener) {
+    var pickle = new PickleWriter(/* hasObjects= */ false);
+    return produceTuples(
+        pickle, () -> (keyHasValues || advanceKey(input, keyListener)) && writeValues(input, pickle));
+  }
+
+  /** Calls {@code tupleWriter} until it returns false, which means that it wrote nothing. */
+  private PipeProtocol.Producer produceTuples(PickleWriter pickle, BooleanSupplier tupleWriter) {
     return block -> {
       writeParametersOnce(block);
-      while (!block.isFull() && (keyHasValues || advanceKey(input, keyListener))) {
-        writeValues(input, block);
+      pickle.startList(List.of());
+      int emptyLength = pickle.getLength();
+      while (!hasEnded && !pickle.isFull()) {
+        hasEnded = !tupleWriter.getAsBoolean();
+      }
+      if (pickle.getLength() > emptyLength) {
+        addPart(pickle.finishList());
+        writeFrame(FrameType.GROUPS, block);
       }
     };
   }
@@ -153,15 +165,17 @@ final class FrameWriter {
   }
 
   /** A key with many values takes several frames, so that neither side holds them all. */
-  private void writeValues(SortedRecords input, ByteBlock block) {
-    addPart(key.getBytes(), 0, key.getLength());
+  private boolean writeValues(SortedRecords input, PickleWriter pickle) {
+    pickle.startCollection();
+    pickle.writeBytes(key.getBytes(), 0, key.getLength());
     do {
       keyHasValues = input.nextValue();
       if (keyHasValues) {
-        addPart(input.getValueBytes(), input.getValueOffset(), input.getValueLength());
+        pickle.writeBytes(input.getValueBytes(), input.getValueOffset(), input.getValueLength());
       }
-    } while (keyHasValues && !parts.isFull());
-    writeFrame(FrameType.VALUES, block);
+    } while (keyHasValues && !pickle.isFull());
+    pickle.finishTuple();
+    return true;
   }
 
   private void addPaths(String uri) {

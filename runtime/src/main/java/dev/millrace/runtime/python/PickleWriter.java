@@ -50,12 +50,19 @@ final class PickleWriter {
 
   private final ByteBlock output = new ByteBlock();
 
+  private final List<String> globals;
+
+  /** Without {@code hasObjects}, it writes only bytes, and Python imports no module for them. */
+  PickleWriter(boolean hasObjects) {
+    globals = hasObjects ? GLOBALS : List.of();
+  }
+
   /** Starts a new pickle, whose value is the list of all that is then written. */
   void startList(List<String> columnNames) {
     output.clear();
     PROTOCOL_3.chars().forEach(output::appendByte);
     int memoIndex = 0;
-    for (String global : GLOBALS) {
+    for (String global : globals) {
       (GLOBAL + global + "\n").chars().forEach(output::appendByte);
       moveToMemo(memoIndex++);
     }
@@ -92,7 +99,15 @@ final class PickleWriter {
     } catch (IllegalArgumentException e) {
       throw new TaskFailure(TaskFailure.Kind.USER_CODE, "Cannot call reduce: " + e.getMessage(), e);
     }
+    finishTuple();
+  }
+
+  void finishTuple() {
     output.appendByte(TUPLE);
+  }
+
+  void writeBytes(byte[] bytes, int offset, int length) {
+    writeBytes(BINBYTES, bytes, offset, offset + length);
   }
 
   void startCollection() {

@@ -23,7 +23,7 @@ final class RowEncoder {
   private final List<String> names;
   private final boolean includesStoredText;
   private final boolean isUntyped;
-  private final PickleWriter pickle = new PickleWriter();
+  private final PickleWriter pickle = new PickleWriter(/* hasObjects= */ true);
   private @Nullable RowBatch unfinishedBatch;
   private int nextPosition;
 

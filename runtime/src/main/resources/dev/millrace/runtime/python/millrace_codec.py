@@ -21,6 +21,7 @@ _SIGN_BIT = 1 << 63
 _ALL_BITS = (1 << 64) - 1
 # Ends a tuple of fewer than two components, which would otherwise decode as a scalar.
 _SHORT_TUPLE = b"\0"
+_STR_TYPES = {str, int}  # It learns the other types whose column is their str().
 _DOUBLE = struct.Struct(">d")
 _MICROSECOND = datetime.timedelta(microseconds=1)
 _TIME_ORIGINS = {
@@ -70,8 +71,15 @@ def _encode_component(component):
     component_type = type(component)
     if component_type is str:
         return _TEXT + component.encode().replace(b"\0", b"\0\xff") + b"\0"
-    if component_type is int or component_type is float:
+    if component_type is int:
+        return _encode_cached_number(component)
+    if component_type is float:
         return _encode_number(component)
+    if component_type is datetime.date:
+        return _encode_date(component)
+    if component_type is datetime.datetime and not component.fold:
+        if component.tzinfo is None or component.tzinfo is datetime.timezone.utc:
+            return _encode_cached_time(component)
     if component_type is bytes:
         return _BYTES + component.replace(b"\0", b"\0\xff") + b"\0"
     if component is None:
@@ -82,8 +90,7 @@ def _encode_component(component):
     if isinstance(component, datetime.datetime):
         return _encode_time(component)
     if isinstance(component, datetime.date):
-        encoded = _DATE + component.toordinal().to_bytes(4, "big")
-        return encoded if component_type is datetime.date else NormalizedKey(encoded)
+        return NormalizedKey(_encode_date(component))
     if isinstance(component, getattr(sys.modules.get("decimal"), "Decimal", ())):
         return NormalizedKey(_encode_decimal(component))
     if is_numpy_scalar(component):
@@ -163,6 +170,10 @@ def _encode_decimal(number):
     return _encode_number(nearest)[:-1] + kind + remainder + b"\xff" + digits + b"\0"
 
 
+def _encode_date(date):
+    return _DATE + date.toordinal().to_bytes(4, "big")
+
+
 def _encode_time(time):
     if getattr(time, "nanosecond", 0):
         raise ValueError(f"the key {time} has nanoseconds")
@@ -170,6 +181,9 @@ def _encode_time(time):
     encoded = tag + ((time - _TIME_ORIGINS[tag]) // _MICROSECOND + _SIGN_BIT).to_bytes(8, "big")
     is_restored = type(time) is datetime.datetime and time.tzinfo is _TIME_ORIGINS[tag].tzinfo
     return encoded if is_restored and not time.fold else NormalizedKey(encoded)
+
+
+_encode_cached_number, _encode_cached_time = map(functools.lru_cache(4096), (_encode_number, _encode_time))
 
 
 def decode_key(data):
@@ -254,20 +268,21 @@ def _format_null_mask(key, value):
 def _format_columns(item):
     if not isinstance(item, tuple):
         return _format_column(item)
-    columns = "\t".join(map(_format_column, item))
+    columns = "\t".join(map(str if _STR_TYPES.issuperset(map(type, item)) else _format_column, item))
     if item and columns.count("\t") >= len(item):
         raise ValueError(f"a component of {item!r:.200} contains a tab")
     return columns
 
 
 def _format_column(item):
-    if type(item) in (str, int):
+    if type(item) in _STR_TYPES:
         return str(item)
     if item is None:
         return ""
     if isinstance(item, (bool, list, dict)):
         return _JSON_ENCODER.encode(item)
     if isinstance(item, (str, numbers.Number)):
+        _STR_TYPES.add(type(item))
         return str(item)
     if isinstance(item, bytes):
         return item.decode("utf-8", "surrogateescape")

@@ -108,13 +108,19 @@ class Task:
             self.write_frame(b"G", [])
             self.sink.flush()
 
-    def load_values(self, frames):
+    def load_values(self, segments):
         get_time, decoders = time.monotonic, DECODERS
-        for frame in frames:
-            for data in frame[1:]:
+        for _, values in segments:
+            for data in values:
                 if get_time() >= self.next_progress_time:
                     self.report_progress()
                 yield decoders[data[0]](data)
+
+    def read_segments(self):
+        """Yields an encoded key with some of its encoded values."""
+        for (pickled_segments,) in self.frames:
+            for segment in pickle.loads(pickled_segments):
+                yield segment[0], segment[1:]
 
     def write_output(self, items, sink=None):
         if items and self.output_type == b"A":
@@ -276,7 +282,11 @@ class Task:
 
     def write_pairs(self, pairs):
         for key, value in pairs:
-            self.output += self.encode_row(key, value) if self.encode_row else encode_pair(key, value)
+            if self.encode_row:
+                self.output += self.encode_row(key, value)
+            else:
+                encoded_key = encode_key(key)
+                self.output += encoded_key, encode_pair_value(encoded_key, key, value)
         self.flush_output()
         self.commit_shapes()
 
@@ -293,6 +303,7 @@ class Task:
         context, output = self.context, self.output
         append = output.append
         encode_row = self.encode_row
+        checks_keys = CONSTANTS.includes_scalars
         is_aggregated, get_time = self.output_type == b"A", time.monotonic
         output_bytes, pending = 0, None
         for offset, line, row in records:
@@ -323,7 +334,11 @@ class Task:
                         output_bytes += sum(map(len, parts), OBJECT_BYTES)
                     else:
                         try:
-                            key, value = encode_pair(*pair)
+                            key = encode_key(pair[0])
+                            if type(key) is bytes and not checks_keys:  # Saves a call.
+                                value = encode_value(pair[1])
+                            else:
+                                value = encode_pair_value(key, *pair)
                         except UnsupportedKeyError:
                             raise
                         except PICKLING_ERRORS as error:
@@ -403,17 +418,17 @@ class Task:
 
     def copy_groups(self):
         """Replaces a combine that the client could not rule out, as after a star import."""
-        for encoded_key, *values in self.frames:
+        for encoded_key, values in self.read_segments():
             for value in values:
                 self.output += encoded_key, value
             self.flush_output()
 
     def read_groups(self):
         """Yields each key in four forms: encoded, its suffix, as emitted and as written; and its values."""
-        for encoded_key, frames in itertools.groupby(self.frames, operator.itemgetter(0)):
-            first_frame = next(frames)
-            key, key_suffix = restore_key(encoded_key, first_frame[1])
-            values = self.load_values(itertools.chain((first_frame,), frames))
+        for encoded_key, segments in itertools.groupby(self.read_segments(), operator.itemgetter(0)):
+            first_segment = next(segments)
+            key, key_suffix = restore_key(encoded_key, first_segment[1][0])
+            values = self.load_values(itertools.chain((first_segment,), segments))
             yield encoded_key, key_suffix, key, convert_key(key) if key_suffix else key, values
 
     def read_totals(self):
@@ -450,11 +465,10 @@ class Task:
                 self.commit_shapes()
 
 
-def encode_pair(key, value):
-    encoded_key = encode_key(key)
+def encode_pair_value(encoded_key, key, value):
     if type(encoded_key) is not bytes or (CONSTANTS.includes_scalars and CONSTANTS.occurs_in_key(key)):
-        return encoded_key, pickle_value(value) + create_key_suffix(key)
-    return encoded_key, encode_value(value)
+        return pickle_value(value) + create_key_suffix(key)
+    return encode_value(value)
 
 
 def create_key_suffix(key):
