@@ -36,6 +36,11 @@ public final class JsonObject {
     return new JsonParser(bytes, start, end, null, 0).parseArrayDocument();
   }
 
+  /** Checks the value of a line's member at {@code start}, and returns its {@link ByteRange}. */
+  public static long parseMemberValue(byte[] bytes, int start, int end) {
+    return new JsonParser(bytes, start, end, null, 0).parseMemberValue();
+  }
+
   public int getMemberCount() {
     return rangeCount / 2;
   }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class JsonParser {
   private static final int MAX_DEPTH = 200;
+  private static final long[] NO_RANGES = {};
 
   private final byte[] bytes;
   private final int start;
@@ -16,7 +17,7 @@ final class JsonParser {
   private final int @Nullable [] specialPositions;
   private int specialIndex;
   private int position;
-  private long[] ranges = new long[32];
+  private long[] ranges = NO_RANGES;
   private int rangeCount;
 
   JsonParser(
@@ -49,6 +50,10 @@ final class JsonParser {
     position = objectEnd;
     expectEnd();
     return new JsonObject(bytes, ranges, rangeCount);
+  }
+
+  long parseMemberValue() {
+    return acceptByte('"') ? parseStringContent() : parseUnquotedValue(0);
   }
 
   long[] parseArrayDocument() {
@@ -225,7 +230,7 @@ final class JsonParser {
 
   private void reserveRanges() {
     if (rangeCount == ranges.length) {
-      ranges = Arrays.copyOf(ranges, 2 * rangeCount);
+      ranges = rangeCount == 0 ? new long[32] : Arrays.copyOf(ranges, 2 * rangeCount);
     }
   }
 

@@ -20,6 +20,8 @@ final class JsonMembers {
   /** Members at later positions are matched without the cache. */
   private static final int MAX_CACHED_MEMBER_COUNT = 1024;
 
+  private static final int MIN_SAMPLE_COUNT = 1000;
+
   private final JsonColumn[] columns;
   private final List<String> names;
   private final List<String> normalizedNames;
@@ -30,6 +32,8 @@ final class JsonMembers {
   private final long[] assignmentNumbers;
 
   private long objectCount;
+  private long scannedCount;
+  private final JsonLineScanner scanner;
 
   /** For each column, the index of its member in the last object that had one. */
   private final int[] valueIndexes;
@@ -54,6 +58,32 @@ final class JsonMembers {
     normalizedNames = names.stream().map(ColumnNames::normalizeName).toList();
     assignmentNumbers = new long[columns.size()];
     valueIndexes = new int[columns.size()];
+    scanner = new JsonLineScanner(columns.size(), this::findColumnIndexes);
+  }
+
+  /** Returns whether so many lines needed the general parser that all should go there at once. */
+  boolean needsIndex() {
+    return objectCount > MIN_SAMPLE_COUNT && 4 * scannedCount < 3 * objectCount;
+  }
+
+  /** Like {@link #assignMembers} for a line of a chunk, or else returns false without an effect. */
+  boolean tryAssignLine(byte[] bytes, int start, int end, boolean isValidUtf8) {
+    if (!scanner.tryScanLine(bytes, start, end)) {
+      return false;
+    }
+    objectCount++;
+    scannedCount++;
+    for (int position = 0; position < scanner.valueCount; position++) {
+      int index = scanner.columnIndexes[position];
+      assignmentNumbers[index] = objectCount;
+      columns[index].setValue(bytes, scanner.valueRanges[position], isValidUtf8);
+    }
+    for (int index = 0; scanner.valueCount < columns.length && index < columns.length; index++) {
+      if (assignmentNumbers[index] != objectCount) {
+        columns[index].setAbsent();
+      }
+    }
+    return true;
   }
 
   void assignMembers(byte[] bytes, JsonObject object, boolean isValidUtf8) {

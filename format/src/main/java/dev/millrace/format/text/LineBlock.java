@@ -141,7 +141,13 @@ public final class LineBlock {
   }
 
   void scanJsonMembers(int row, JsonMembers members) {
-    members.assignMembers(bytes, parseJson(getFirstSeparator(row), getLineEnd(row)), isValidUtf8);
+    int end = getLineEnd(row);
+    if (members.needsIndex()) {
+      file.requestedDialect = Dialect.JSON;
+    } else if (members.tryAssignLine(bytes, getLineStart(row), end, isValidUtf8)) {
+      return;
+    }
+    members.assignMembers(bytes, parseJson(getFirstSeparator(row), end), isValidUtf8);
   }
 
   private int getCellEnd(int row, int separator, int index) {

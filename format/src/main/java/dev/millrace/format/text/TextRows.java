@@ -86,7 +86,7 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
   public @Nullable RowBatch readNext() throws IOException {
     while ((!isExcluded || (isJson() && lacksMember(filter.getFields(), predicateRecords)))
         && (block = scanner.readBlock(reader::readNext, reader::recycle)) != null) {
-      block.file.requestedDialect = Dialect.ofLayout(reader.getLayout());
+      block.file.requestedDialect = isJson() ? Dialect.NONE : Dialect.ofLayout(reader.getLayout());
       selectedCount = block.getLineCount();
       if (condition != null) {
         selectRows(condition, block.getLineCount());
