@@ -158,7 +158,8 @@ final class JsonLineScanner {
         long word = Bytes.readWord(bytes, index);
         // Flipping bit 1 moves the quote to 0x20, directly above the control characters.
         long match =
-            Bytes.matchBelow(word ^ (Bytes.LOW_BITS * 2), 0x21) | Bytes.matchByte(word, (byte) '\\');
+            Bytes.matchBelow(word ^ (Bytes.LOW_BITS * 2), 0x21)
+                | Bytes.matchByte(word, (byte) '\\');
         if (match != 0) {
           index += Bytes.getMatchIndex(match);
           return bytes[index] == '"' ? index + 1 : 0;

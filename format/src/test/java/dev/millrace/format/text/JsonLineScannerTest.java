@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 /** Compares the scanner with the general parser on seeded lines, half of which are damaged. */
 class JsonLineScannerTest {
   private static final List<String> COLUMN_NAMES = List.of("a", "price", "n".repeat(40), "");
-  private static final List<String> OTHER_NAMES = List.of("b", "n".repeat(39) + "m", "\\u0061", "\u00ff");
+  private static final List<String> OTHER_NAMES =
+      List.of("b", "n".repeat(39) + "m", "\\u0061", "\u00ff");
   private static final List<String> VALUES =
       List.of(
           ("0|-0|7|-12345678901234567|0.5|1.25e-3|1E5|NaN|-Infinity|true|false|null|\"\"|\"null\"|\"a b!#,}:\""
@@ -33,12 +34,14 @@ class JsonLineScannerTest {
       scanner = index % 500 == 0 ? createScanner() : scanner;
       String line = createLine(random);
       String suffix = random.nextBoolean() ? "\n" : "\r\n";
-      byte[] bytes = ("}" + line + suffix + "\"}0 ".repeat(InputChunk.PADDING_BYTES / 4)).getBytes(ISO_8859_1);
+      byte[] bytes =
+          ("}" + line + suffix + "\"}0 ".repeat(InputChunk.PADDING_BYTES / 4)).getBytes(ISO_8859_1);
       if (scanner.tryScanLine(bytes, 1, 1 + line.length())) {
         acceptedCount++;
         List<Long> actual = new ArrayList<>();
         for (int position = 0; position < scanner.valueCount; position++) {
-          actual.addAll(List.of((long) scanner.columnIndexes[position], scanner.valueRanges[position]));
+          actual.addAll(
+              List.of((long) scanner.columnIndexes[position], scanner.valueRanges[position]));
         }
         assertThat(actual).as(line).isEqualTo(parseColumns(bytes, 1 + line.length()));
       }
@@ -76,7 +79,10 @@ class JsonLineScannerTest {
     while (random.nextBoolean() && !line.isEmpty()) {
       int start = random.nextInt(line.length() + 1);
       int damageIndex = random.nextInt(DAMAGE.length());
-      line.replace(start, start + random.nextInt(2), DAMAGE.substring(damageIndex, damageIndex + random.nextInt(2)));
+      line.replace(
+          start,
+          start + random.nextInt(2),
+          DAMAGE.substring(damageIndex, damageIndex + random.nextInt(2)));
     }
     return line.toString();
   }

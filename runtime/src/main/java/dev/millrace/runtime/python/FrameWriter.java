@@ -2,7 +2,6 @@ package dev.millrace.runtime.python;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.function.BooleanSupplier;
 import dev.millrace.format.record.InputChunk;
 import dev.millrace.format.record.InputSource;
 import dev.millrace.format.record.SortedRecords;
@@ -18,6 +17,7 @@ import dev.millrace.runtime.pipe.PipeProtocol;
 import dev.millrace.storage.StoragePath;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Encodes one task's input as frames. */
@@ -95,7 +95,8 @@ final class FrameWriter {
   PipeProtocol.Producer produceGroups(SortedRecords input, Consumer<SortedRecords> keyListener) {
     var pickle = new PickleWriter(/* hasObjects= */ false);
     return produceTuples(
-        pickle, () -> (keyHasValues || advanceKey(input, keyListener)) && writeValues(input, pickle));
+        pickle,
+        () -> (keyHasValues || advanceKey(input, keyListener)) && writeValues(input, pickle));
   }
 
   /** Calls {@code tupleWriter} until it returns false, which means that it wrote nothing. */

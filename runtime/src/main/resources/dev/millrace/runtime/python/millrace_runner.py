@@ -92,12 +92,13 @@ class Task:
         while header := read(FRAME_HEADER.size):
             _, count = FRAME_HEADER.unpack(header)
             lengths = struct.unpack(f"<{count}I", read(4 * count))
-            yield list(map(io.BytesIO(read(sum(lengths))).read, lengths))
+            yield list(map(read, lengths))
 
     def write_frame(self, frame_type, parts, sink=None):
         sink = sink or self.sink
         sink.write(struct.pack(f"<cI{len(parts)}I", frame_type, len(parts), *map(len, parts)))
-        sink.write(b"".join(parts))
+        for part in parts if frame_type == b"A" else (b"".join(parts),):  # Columns are few and long.
+            sink.write(part)
 
     def report_progress(self):
         """Resets the no-progress timeout, which cannot see what stays in a buffer."""
@@ -266,6 +267,7 @@ class Task:
 
     def map_tables(self, function, arrow, batch_columns, names, key_names):
         names = names or (self.pair_columns and self.pair_columns.names)
+        arrow.enlarge_pipes(self.source, self.sink)
         for uri, path, *parts in self.frames:
             self.start_file(uri, path)
             try:
