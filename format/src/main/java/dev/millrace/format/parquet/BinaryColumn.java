@@ -4,7 +4,10 @@ import dev.millrace.api.Text;
 import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Utf8;
+import dev.millrace.format.vector.ColumnVector;
+import dev.millrace.format.vector.Field;
 import dev.millrace.format.vector.TextColumn;
+import dev.millrace.format.vector.TextDictionary;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -43,9 +46,9 @@ final class BinaryColumn extends TextColumn {
   }
 
   @Override
-  public String getString(int row) {
-    StringCache strings = reader.dictionaryStrings;
-    return strings == null ? getText(row).toString() : strings.getString(readRange(row));
+  public boolean tryFillVector(Field.Kind kind, int rowCount, ColumnVector vector) {
+    vector.dictionary = reader.textDictionary;
+    return kind == Field.Kind.TEXT && vector.dictionary != null && reader.fillVector(vector);
   }
 
   @Override
@@ -62,26 +65,22 @@ final class BinaryColumn extends TextColumn {
     return isString ? getText(row) : getBytes(row);
   }
 
-  @SuppressWarnings("ReferenceEquality") // Columns are compared by identity.
   private long readRange(int row) {
     if (reader.isNull(row)) {
       throw createNullError();
     }
     long range = reader.values[row];
-    if (reader.observedColumn != this && isTextField) {
-      observeSpelling(range);
+    if (isTextField && !isDictionaryObserved()) {
+      getSpellings()
+          .observeParquetString(reader.bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
     }
     return range;
   }
 
-  private void observeSpelling(long range) {
-    StringCache strings = reader.dictionaryStrings;
-    if (strings != null && getSpellings().hasNoncanonicalTypes(strings.noncanonicalTypeMask)) {
-      reader.observedColumn = this;
-    } else {
-      getSpellings()
-          .observeParquetString(reader.bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
-    }
+  /** Returns whether the values come from a dictionary that has no spelling left to record. */
+  private boolean isDictionaryObserved() {
+    TextDictionary dictionary = reader.textDictionary;
+    return dictionary != null && dictionary.isObservedBy(getSpellings());
   }
 
   private void checkUtf8(long range) {

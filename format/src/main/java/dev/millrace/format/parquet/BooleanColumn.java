@@ -1,5 +1,7 @@
 package dev.millrace.format.parquet;
 
+import dev.millrace.format.vector.ColumnVector;
+import dev.millrace.format.vector.Field;
 import dev.millrace.format.vector.TextSpellings;
 
 /** Booleans. */
@@ -16,6 +18,13 @@ final class BooleanColumn extends ValueColumn {
   @Override
   Object readValue(int row) {
     return getBoolean(row);
+  }
+
+  @Override
+  public boolean tryFillVector(Field.Kind kind, int rowCount, ColumnVector vector) {
+    return kind == Field.Kind.BOOLEAN
+        && reader.fitsBits(rowCount, 1, false)
+        && reader.fillVector(vector);
   }
 
   @Override

@@ -1,7 +1,10 @@
 package dev.millrace.format.parquet;
 
 import dev.millrace.api.internal.ByteRange;
+import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.Numbers;
+import dev.millrace.format.vector.ColumnVector;
+import dev.millrace.format.vector.Field;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import org.apache.parquet.format.Type;
@@ -24,23 +27,58 @@ final class DecimalColumn extends ValueColumn {
   }
 
   @Override
+  public boolean tryFillVector(Field.Kind kind, int rowCount, ColumnVector vector) {
+    vector.parameter = scale;
+    return kind == Field.Kind.DECIMAL
+        && (scale & ~ColumnVector.MAX_SCALE) == 0
+        && reader.fillVector(vector)
+        && (!isBinary || tryConvertBytes(rowCount, vector));
+  }
+
+  @Override
   public BigDecimal getDecimal(int row) {
-    long unscaled = readBits(row);
-    if (isBinary) {
-      byte[] bytes = reader.bytes;
-      int start = ByteRange.getStart(unscaled);
-      int end = ByteRange.getEnd(unscaled);
-      if (start == end) {
-        throw createValueError("the decimal has no bytes");
+    long bits = readBits(row);
+    if (!isBinary) {
+      return Numbers.createDecimal(bits, scale);
+    }
+    int start = ByteRange.getStart(bits);
+    int length = ByteRange.getEnd(bits) - start;
+    if (length == 0) {
+      throw createValueError("the decimal has no bytes");
+    }
+    long unscaled = reader.bytes[start];
+    for (int index = start + 1; index < start + length; index++) {
+      if (unscaled << Byte.SIZE >> Byte.SIZE != unscaled) {
+        return new BigDecimal(new BigInteger(reader.bytes, start, length), scale);
       }
-      unscaled = bytes[start];
-      for (int index = start + 1; index < end; index++) {
-        if (unscaled << Byte.SIZE >> Byte.SIZE != unscaled) {
-          return new BigDecimal(new BigInteger(bytes, start, end - start), scale);
-        }
-        unscaled = unscaled << Byte.SIZE | Byte.toUnsignedLong(bytes[index]);
-      }
+      unscaled = unscaled << Byte.SIZE | Byte.toUnsignedLong(reader.bytes[index]);
     }
     return Numbers.createDecimal(unscaled, scale);
+  }
+
+  /** Returns false unless each value has from 1 to 16 bytes, and fits in a long. */
+  private boolean tryConvertBytes(int rowCount, ColumnVector vector) {
+    vector.words = vector.buffer;
+    for (int row = 0; row < rowCount; row++) {
+      if (!reader.isNull(row)) {
+        int start = ByteRange.getStart(reader.values[row]);
+        int length = ByteRange.getEnd(reader.values[row]) - start;
+        if (length == 0 || length > 2 * Long.BYTES) {
+          return false;
+        }
+        int highLength = Math.max(0, length - Long.BYTES);
+        long low = readSigned(start + highLength, length - highLength);
+        if (highLength > 0 && readSigned(start, highLength) != low >> 63) {
+          return false;
+        }
+        vector.buffer[row] = low;
+      }
+    }
+    return true;
+  }
+
+  private long readSigned(int start, int length) {
+    return Long.reverseBytes(Bytes.readPaddedWord(reader.bytes, start))
+        >> (Long.SIZE - Byte.SIZE * length);
   }
 }

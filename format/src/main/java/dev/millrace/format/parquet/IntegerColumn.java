@@ -1,5 +1,7 @@
 package dev.millrace.format.parquet;
 
+import dev.millrace.format.vector.ColumnVector;
+import dev.millrace.format.vector.Field;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import org.apache.parquet.format.Type;
@@ -22,6 +24,16 @@ final class IntegerColumn extends ValueColumn {
       return new BigInteger(Long.toUnsignedString(value));
     }
     return value;
+  }
+
+  @Override
+  public boolean tryFillVector(Field.Kind kind, int rowCount, ColumnVector vector) {
+    reader.fillVector(vector);
+    return switch (kind) {
+      case LONG -> !isUnsigned || reader.fitsBits(rowCount, Long.SIZE - 1, false);
+      case INT -> reader.fitsBits(rowCount, Integer.SIZE - 1, !isUnsigned);
+      default -> false;
+    };
   }
 
   @Override

@@ -3,6 +3,8 @@ package dev.millrace.format.parquet;
 import static dev.millrace.format.record.Loops.hoistNullCheck;
 
 import dev.millrace.api.internal.ByteRange;
+import dev.millrace.format.vector.ColumnVector;
+import dev.millrace.format.vector.TextDictionary;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.parquet.format.Type;
@@ -31,10 +33,7 @@ final class LeafReader {
   boolean isValidUtf8;
 
   /** Present if the batch's values come from a dictionary of valid UTF-8. */
-  @Nullable StringCache dictionaryStrings;
-
-  /** A column to whose spellings the batch's values are known to add nothing. */
-  @Nullable BinaryColumn observedColumn;
+  @Nullable TextDictionary textDictionary;
 
   /** The number of entries whose levels are in the arrays; 0 if each row has one value. */
   int entryCount;
@@ -44,7 +43,7 @@ final class LeafReader {
 
   private final PageSequence pages;
   private final boolean isBinary;
-  private boolean checksUtf8;
+
   private boolean hasNulls;
   private boolean[] nulls = new boolean[ParquetReader.BATCH_ROW_COUNT];
 
@@ -67,7 +66,7 @@ final class LeafReader {
   }
 
   void enableUtf8Check() {
-    checksUtf8 = true;
+    pages.checksUtf8 = true;
   }
 
   boolean isNull(int slot) {
@@ -101,18 +100,34 @@ final class LeafReader {
     return hasNulls;
   }
 
+  /** Assigns the batch's values as they were decoded, and returns true. */
+  boolean fillVector(ColumnVector vector) {
+    vector.words = values;
+    vector.nulls = hasNulls ? nulls : null;
+    return true;
+  }
+
+  /** Returns whether no value needs more than {@code bitCount} bits besides its sign. */
+  boolean fitsBits(int rowCount, int bitCount, boolean allowsNegatives) {
+    long[] words = hoistNullCheck(values);
+    long bias = allowsNegatives ? 1L << bitCount : 0;
+    long bits = 0;
+    for (int row = 0; row < rowCount; row++) {
+      bits |= words[row] + bias;
+    }
+    return bits >>> (allowsNegatives ? bitCount + 1 : bitCount) == 0;
+  }
+
   void checkChunkEnd() throws IOException {
     InvalidParquetException.check(!pages.findEntries(), "it has more rows than its row group");
   }
 
   void readRows(int rowCount) throws IOException {
     int valueCount = leaf.repetitionLevel == 0 ? readFlatRows(rowCount) : readLists(rowCount);
-    dictionaryStrings =
-        checksUtf8 && leaf.repetitionLevel == 0 ? pages.findDictionaryStrings() : null;
+    textDictionary = leaf.repetitionLevel == 0 ? pages.findTextDictionary() : null;
     isValidUtf8 =
-        dictionaryStrings != null
-            || (checksUtf8 && PageSequence.areValidUtf8(bytes, values, valueCount));
-    observedColumn = null;
+        textDictionary != null
+            || (pages.checksUtf8 && PageSequence.areValidUtf8(bytes, values, valueCount));
     hasNulls = valueCount < entryCount;
     if (hasNulls) {
       moveValuesToSlots(valueCount);

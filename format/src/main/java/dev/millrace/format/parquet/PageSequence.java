@@ -5,6 +5,7 @@ import static dev.millrace.format.record.Loops.hoistNullCheck;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.Utf8;
+import dev.millrace.format.vector.TextDictionary;
 import java.io.IOException;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The data pages of one column, each as decoders of its levels and values. */
 final class PageSequence {
   private static final byte[] NO_BYTES = {};
+  private static final long[] NO_ENTRIES = {};
   private static final PageCursor EMPTY_PAGE = new PageCursor(NO_BYTES, 0, 0);
 
   /** The most that the prefixes of DELTA_BYTE_ARRAY add to a batch of several rows. */
@@ -32,6 +34,8 @@ final class PageSequence {
   HybridDecoder repetitionLevels = new HybridDecoder(EMPTY_PAGE, 0);
   HybridDecoder definitionLevels = repetitionLevels;
 
+  boolean checksUtf8;
+
   private final SchemaNode leaf;
   private final boolean reusesBuffers;
   private byte[] pageBuffer = NO_BYTES;
@@ -39,11 +43,10 @@ final class PageSequence {
   private Encoding valueEncoding = Encoding.PLAIN;
   private @Nullable ValueDecoder valueDecoder;
   private byte[] dictionaryBytes = NO_BYTES;
-  private long[] dictionary = {};
-  private int dictionarySize;
-  private long dictionaryStep;
-  private boolean isDictionaryChecked;
-  private @Nullable StringCache dictionaryStrings;
+  private long[] dictionary = NO_ENTRIES;
+
+  /** It holds the chunk's dictionary if it has {@link #dictionaryBytes}. */
+  private @Nullable TextDictionary textDictionary;
 
   PageSequence(SchemaNode leaf, ChunkReader chunk, boolean reusesBuffers) {
     this.leaf = leaf;
@@ -94,7 +97,7 @@ final class PageSequence {
 
   void discardChunk() {
     remainingCount = 0;
-    dictionarySize = 0;
+    dictionary = NO_ENTRIES;
   }
 
   /** Moves to a page with entries unless this is one. Returns false at the end of the chunk. */
@@ -102,7 +105,7 @@ final class PageSequence {
     while (remainingCount == 0) {
       PageHeader header = chunk.readHeader();
       if (header == null) {
-        dictionarySize = 0;
+        dictionary = NO_ENTRIES;
         return false;
       }
       if (header.isSetDictionary_page_header()) {
@@ -123,33 +126,34 @@ final class PageSequence {
   }
 
   /** Returns null unless the page's values come from a dictionary that holds only valid UTF-8. */
-  @Nullable StringCache findDictionaryStrings() {
-    if (!(valueDecoder instanceof DictionaryDecoder)) {
-      return null;
-    }
-    if (!isDictionaryChecked) {
-      isDictionaryChecked = true;
-      dictionaryStrings =
-          areValidUtf8(dictionaryBytes, dictionary, dictionarySize)
-              ? new StringCache(dictionaryBytes, dictionary, dictionarySize)
-              : null;
-    }
-    return dictionaryStrings;
+  @SuppressWarnings("ReferenceEquality") // A dictionary's array is its identity.
+  @Nullable TextDictionary findTextDictionary() {
+    return textDictionary != null
+            && valueDecoder != null
+            && valueDecoder.bytes == textDictionary.bytes
+        ? textDictionary
+        : null;
   }
 
   private void readDictionary(PageHeader header) throws IOException {
-    dictionaryBytes = chunk.readPage(header, reusesBuffers ? dictionaryBytes : NO_BYTES);
+    dictionaryBytes = chunk.readPage(header, NO_BYTES); // See TextDictionary.
     int length = header.getUncompressed_page_size();
-    dictionarySize = header.getDictionary_page_header().getNum_values();
+    int entryCount = header.getDictionary_page_header().getNum_values();
     InvalidParquetException.check(
-        dictionarySize >= 0 && dictionarySize <= length + 1L, "a dictionary has an invalid size");
-    if (dictionary.length < dictionarySize) {
-      dictionary = new long[dictionarySize + dictionarySize / 8];
-    }
+        entryCount >= 0 && entryCount <= length + 1L, "a dictionary has an invalid size");
+    dictionary = new long[entryCount];
     new PlainDecoder(new PageCursor(dictionaryBytes, 0, length), leaf.element)
-        .decodeValues(dictionary, 0, dictionarySize);
-    dictionaryStep = DictionaryDecoder.findStep(dictionary, dictionarySize);
-    isDictionaryChecked = false;
+        .decodeValues(dictionary, 0, entryCount);
+    if (checksUtf8 && areValidUtf8(dictionaryBytes, dictionary, entryCount)) {
+      long[] merged =
+          textDictionary == null ? null : textDictionary.tryAddEntries(dictionaryBytes, dictionary);
+      if (textDictionary == null || merged == null) {
+        textDictionary = new TextDictionary(dictionaryBytes, dictionary);
+      } else {
+        dictionary = merged;
+      }
+      dictionaryBytes = textDictionary.bytes;
+    }
   }
 
   private void readDataPage(PageHeader header) throws IOException {
@@ -212,13 +216,7 @@ final class PageSequence {
         switch (valueEncoding) {
           case PLAIN -> new PlainDecoder(valueBytes, leaf.element);
           case PLAIN_DICTIONARY, RLE_DICTIONARY ->
-              new DictionaryDecoder(
-                  valueBytes,
-                  dictionary,
-                  dictionarySize,
-                  dictionaryStep,
-                  dictionaryBytes,
-                  isBinary);
+              HybridDecoder.forDictionary(valueBytes, dictionary, dictionaryBytes);
           case RLE ->
               type == Type.BOOLEAN ? new HybridDecoder(valueBytes.takePrefixedSlice(), 1) : null;
           case DELTA_BINARY_PACKED ->

@@ -2,6 +2,8 @@ package dev.millrace.format.parquet;
 
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
+import dev.millrace.format.vector.ColumnVector;
+import dev.millrace.format.vector.Field;
 import dev.millrace.format.vector.TextSpellings;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -32,9 +34,6 @@ final class TemporalColumn extends ValueColumn {
   private final Unit unit;
   private final long nanosPerUnit;
 
-  /** The largest magnitude of a value whose nanoseconds fit in a long, or -1 for other units. */
-  private final long maxShortValue;
-
   private long minEpochSecond = Long.MIN_VALUE;
 
   /** Whether a value is a date, rather than a timestamp. */
@@ -44,7 +43,7 @@ final class TemporalColumn extends ValueColumn {
     super(name, reader);
     this.unit = unit;
     nanosPerUnit = unit == Unit.MILLIS ? 1_000_000 : 1_000;
-    maxShortValue = unit == Unit.MILLIS || unit == Unit.MICROS ? Long.MAX_VALUE / nanosPerUnit : -1;
+
     isDate = unit == Unit.DAYS;
   }
 
@@ -85,15 +84,24 @@ final class TemporalColumn extends ValueColumn {
   }
 
   @Override
+  public boolean tryFillVector(Field.Kind kind, int rowCount, ColumnVector vector) {
+    if (unit == Unit.INT96 || kind != (unit == Unit.DAYS ? Field.Kind.DATE : Field.Kind.INSTANT)) {
+      return false;
+    }
+    vector.parameter = unit == Unit.NANOS ? 1 : (int) nanosPerUnit;
+    // A hybrid calendar agrees with the Gregorian from the epoch on.
+    int bitCount = Math.min(Long.SIZE - 2, Long.numberOfLeadingZeros(vector.parameter) - 1);
+    return reader.fitsBits(rowCount, bitCount, minEpochSecond == Long.MIN_VALUE)
+        && reader.fillVector(vector);
+  }
+
+  @Override
   public Instant getInstant(int row) {
     long value = readBits(row);
     long seconds;
     long nanos;
     // Constant divisors compile to multiplications, and the JIT can remove a single allocation.
-    if (value >= -maxShortValue && value <= maxShortValue) {
-      seconds = 0; // Only ofEpochSecond divides.
-      nanos = value * nanosPerUnit;
-    } else if (unit == Unit.MICROS) {
+    if (unit == Unit.MICROS) {
       seconds = value / 1_000_000;
       nanos = value % 1_000_000 * 1_000;
     } else if (unit == Unit.MILLIS) {

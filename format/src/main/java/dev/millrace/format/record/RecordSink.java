@@ -9,4 +9,13 @@ public interface RecordSink {
   default int getLaneCount() {
     return 0;
   }
+
+  /** Returns whether this sink takes {@link WordBatch}es too, in any order with the others. */
+  default boolean acceptsWords() {
+    return false;
+  }
+
+  default void writeWords(WordBatch batch) {
+    throw new UnsupportedOperationException("this sink takes only encoded keys");
+  }
 }

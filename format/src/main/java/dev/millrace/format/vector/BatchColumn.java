@@ -75,6 +75,14 @@ public abstract class BatchColumn {
 
   public abstract boolean isNull(int row);
 
+  /**
+   * Assigns the first {@code rowCount} values to {@code vector}, if the getter of {@code kind}
+   * would return each that is not null. Otherwise it returns false.
+   */
+  public boolean tryFillVector(Field.Kind kind, int rowCount, ColumnVector vector) {
+    return false;
+  }
+
   /** Throws if the record in {@code row} is null or malformed. */
   public void checkRecord(int row) {
     if (isNull(row)) {

@@ -8,19 +8,20 @@ import java.util.Map;
 /** Builds objects of one Java type from a column. Subclasses are generated for each job. */
 public abstract class RecordFactory {
   /**
-   * Returns the object in {@code row}.
+   * Returns the object in {@code row}, from the columns that {@code vectors} has bound and from the
+   * getters of the others.
    *
    * @throws IllegalArgumentException if a value does not fit its type
    */
-  public abstract Object createObject(BatchColumn column, int row);
+  public abstract Object createObject(BatchColumn column, int row, RowVectors vectors);
 
   /** Returns the immutable list in {@code row}, whose elements are of this factory's type. */
-  public final List<Object> createList(BatchColumn column, int row) {
+  public final List<Object> createList(BatchColumn column, int row, RowVectors vectors) {
     long range = column.getElementRange(row);
     int start = ByteRange.getStart(range);
     var elements = new Object[ByteRange.getEnd(range) - start];
     for (int index = 0; index < elements.length; index++) {
-      elements[index] = createObject(column.getChild(0), start + index);
+      elements[index] = createObject(column.getChild(0), start + index, vectors);
     }
     return List.of(elements);
   }

@@ -5,15 +5,20 @@ import static java.lang.constant.ConstantDescs.DEFAULT_NAME;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
+import dev.millrace.api.Text;
+import dev.millrace.api.TextAccess;
+import dev.millrace.format.encoding.DataType;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Opcode;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.DynamicConstantDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -74,6 +79,50 @@ abstract class ClassGenerator {
   static void invokeStatic(
       CodeBuilder code, Class<?> owner, String name, Class<?> result, Class<?>... parameters) {
     code.invokestatic(describeClass(owner), name, describeMethod(result, parameters));
+  }
+
+  static void invokeVirtual(
+      CodeBuilder code, Class<?> owner, String name, Class<?> result, Class<?>... parameters) {
+    code.invoke(
+        owner.isInterface() ? Opcode.INVOKEINTERFACE : Opcode.INVOKEVIRTUAL,
+        describeClass(owner),
+        name,
+        describeMethod(result, parameters),
+        owner.isInterface());
+  }
+
+  /** Casts the object on the stack to the class of {@code column}, and unboxes it. */
+  static void unboxColumn(CodeBuilder code, DataType column) {
+    Class<?> javaClass = column.kind() == DataType.Kind.ENUM ? Enum.class : column.javaClass();
+    if (!javaClass.isPrimitive()) {
+      code.checkcast(describeClass(javaClass));
+    }
+    Class<?> unboxed = getUnboxedClass(javaClass);
+    if (unboxed != javaClass) {
+      code.invokevirtual(
+          describeClass(javaClass), unboxed.getName() + "Value", describeMethod(unboxed));
+    }
+  }
+
+  /** Replaces a column that is encoded as a long or a double by that primitive. */
+  static void widenColumn(CodeBuilder code, DataType.Kind kind) {
+    switch (kind) {
+      case INT, BOOLEAN -> code.i2l();
+      case ENUM ->
+          code.invokevirtual(describeClass(Enum.class), "ordinal", describeMethod(int.class)).i2l();
+      case DATE ->
+          code.invokevirtual(
+              describeClass(LocalDate.class), "toEpochDay", describeMethod(long.class));
+      case FLOAT -> code.f2d();
+      default -> {}
+    }
+  }
+
+  /** Replaces a {@link Text} on the stack by its array, its start and its end. */
+  static void splitText(CodeBuilder code) {
+    invokeStatic(code.dup(), TextAccess.class, "getBytes", byte[].class, Text.class);
+    invokeStatic(code.swap().dup(), TextAccess.class, "getStart", int.class, Text.class);
+    invokeStatic(code.swap(), TextAccess.class, "getEnd", int.class, Text.class);
   }
 
   static Class<?> getUnboxedClass(Class<?> javaClass) {

@@ -5,7 +5,6 @@ import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
 import dev.millrace.api.Text;
-import dev.millrace.api.TextAccess;
 import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.encoding.DataType.Kind;
 import dev.millrace.format.encoding.Decoder;
@@ -146,32 +145,6 @@ public final class CodecGenerator extends ClassGenerator {
     }
   }
 
-  private static void unboxColumn(CodeBuilder code, DataType column) {
-    Class<?> javaClass = column.kind() == Kind.ENUM ? Enum.class : column.javaClass();
-    if (!javaClass.isPrimitive()) {
-      code.checkcast(describeClass(javaClass));
-    }
-    Class<?> unboxed = getUnboxedClass(javaClass);
-    if (unboxed != javaClass) {
-      code.invokevirtual(
-          describeClass(javaClass), unboxed.getName() + "Value", describeMethod(unboxed));
-    }
-  }
-
-  /** Replaces a column that is encoded as a long or a double by that primitive. */
-  private static void widenColumn(CodeBuilder code, Kind kind) {
-    switch (kind) {
-      case INT, BOOLEAN -> code.i2l();
-      case ENUM ->
-          code.invokevirtual(describeClass(Enum.class), "ordinal", describeMethod(int.class)).i2l();
-      case DATE ->
-          code.invokevirtual(
-              describeClass(LocalDate.class), "toEpochDay", describeMethod(long.class));
-      case FLOAT -> code.f2d();
-      default -> {}
-    }
-  }
-
   private static void storeLanes(CodeBuilder code, DataType column) {
     widenColumn(code, column.kind());
     switch (column.kind()) {
@@ -227,9 +200,7 @@ public final class CodecGenerator extends ClassGenerator {
     widenColumn(code, column.kind());
     switch (column.kind()) {
       case TEXT -> {
-        invokeStatic(code.dup(), TextAccess.class, "getBytes", byte[].class, Text.class);
-        invokeStatic(code.swap().dup(), TextAccess.class, "getStart", int.class, Text.class);
-        invokeStatic(code.swap(), TextAccess.class, "getEnd", int.class, Text.class);
+        splitText(code);
         invokeEncoder(code, prefix + "Bytes", byte[].class, int.class, int.class);
       }
       case BYTES -> {
@@ -384,16 +355,6 @@ public final class CodecGenerator extends ClassGenerator {
                 valueClasses.length, describeClass(long[].class), describeClass(int.class));
     code.aload(TARGET_SLOT).iload(POSITION_SLOT);
     code.invokestatic(describeClass(Lanes.class), name, method).istore(POSITION_SLOT);
-  }
-
-  private static void invokeVirtual(
-      CodeBuilder code, Class<?> owner, String name, Class<?> result, Class<?>... parameters) {
-    code.invoke(
-        owner.isInterface() ? Opcode.INVOKEINTERFACE : Opcode.INVOKEVIRTUAL,
-        describeClass(owner),
-        name,
-        describeMethod(result, parameters),
-        owner.isInterface());
   }
 
   private static CodeBuilder invokeDecoder(CodeBuilder code, String name, Class<?> result) {

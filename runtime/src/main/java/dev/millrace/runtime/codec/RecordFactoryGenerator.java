@@ -2,14 +2,20 @@ package dev.millrace.runtime.codec;
 
 import dev.millrace.api.Column;
 import dev.millrace.api.Text;
+import dev.millrace.api.TextAccess;
+import dev.millrace.api.internal.Numbers;
 import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.vector.BatchColumn;
+import dev.millrace.format.vector.ColumnVector;
 import dev.millrace.format.vector.Field;
 import dev.millrace.format.vector.Field.Nullability;
 import dev.millrace.format.vector.RecordFactory;
+import dev.millrace.format.vector.RowVectors;
+import dev.millrace.runtime.bytecode.FastDates;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
 import java.lang.invoke.MethodHandle;
 import java.math.BigDecimal;
@@ -19,21 +25,35 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Generates the {@link RecordFactory} of a job's input record as straight-line bytecode. Each
- * column has its own call site, so the JIT inlines its getter and can remove the record.
+ * column is read from {@link RowVectors} if it is bound, and otherwise by its getter. The branch
+ * and the getter have a profile for each column, so the JIT compiles only what the input needs, and
+ * can remove the record.
  */
 public final class RecordFactoryGenerator extends ClassGenerator {
   // The local variable slots of the parameters of createObject.
   private static final int COLUMN_SLOT = 1;
   private static final int ROW_SLOT = 2;
 
+  private static final int VECTORS_SLOT = 3;
+
+  private static final String BOUND_MASK = "getBoundMask";
+
   private final DataType rootType;
 
-  private RecordFactoryGenerator(DataType rootType) {
+  private final int firstColumnNumber;
+
+  /** The number in {@link RowVectors} of the next column. */
+  private int columnNumber;
+
+  private RecordFactoryGenerator(DataType rootType, int firstColumnNumber) {
     this.rootType = rootType;
+    this.firstColumnNumber = firstColumnNumber;
   }
 
   /**
@@ -98,40 +118,109 @@ public final class RecordFactoryGenerator extends ClassGenerator {
   }
 
   public static RecordFactory generateFactory(DataType type) {
-    return new RecordFactoryGenerator(type).createInstance("GeneratedFactory", RecordFactory.class);
+    return generateFactory(type, 0);
+  }
+
+  private static RecordFactory generateFactory(DataType type, int firstColumnNumber) {
+    return new RecordFactoryGenerator(type, firstColumnNumber)
+        .createInstance("GeneratedFactory", RecordFactory.class);
   }
 
   @Override
   void addMethods(ClassBuilder builder) {
     builder.withMethodBody(
         "createObject",
-        describeMethod(Object.class, BatchColumn.class, int.class),
+        describeMethod(Object.class, BatchColumn.class, int.class, RowVectors.class),
         ClassFile.ACC_PUBLIC,
         code -> {
-          readObject(code, rootType, COLUMN_SLOT);
+          columnNumber = firstColumnNumber; // The builder repeats this code if a jump is long.
+          readObject(code, rootType, () -> code.aload(COLUMN_SLOT));
           code.areturn();
         });
   }
 
-  /** Pushes the value of the column in {@code slot}: a primitive if {@code type} is one. */
-  private void readObject(CodeBuilder code, DataType type, int slot) {
+  /**
+   * Pushes the value of the column that {@code column} pushes: a primitive if {@code type} is one.
+   */
+  private void readObject(CodeBuilder code, DataType type, Runnable column) {
+    boolean isOptional = type.kind() == DataType.Kind.OPTIONAL;
+    DataType element = isOptional ? type.getElementType() : type;
+    Label end = code.newLabel();
+    if (isOptional) {
+      Label isPresent = code.newLabel();
+      selectSource(
+          code,
+          element.kind() == DataType.Kind.RECORD ? null : BOUND_MASK,
+          () -> invokeVectors(code, "isNull", boolean.class),
+          () -> invokeGetter(code, column, "isNull", boolean.class));
+      invokeStatic(code.ifeq(isPresent), Optional.class, "empty", Optional.class);
+      code.goto_(end).labelBinding(isPresent);
+    }
+    switch (element.kind()) {
+      case STRING -> convertEntryOnce(code, element, column, "findEntryString", String.class);
+      case ENUM -> convertEntryOnce(code, element, column, "findEntryConstant", Object.class);
+      default -> readValue(code, element, column);
+    }
+    if (isOptional) {
+      invokeStatic(code, Optional.class, "of", Optional.class, Object.class);
+    }
+    code.labelBinding(end);
+    columnNumber += element.kind() == DataType.Kind.RECORD ? 0 : 1;
+  }
+
+  private void readValue(CodeBuilder code, DataType type, Runnable column) {
+    BiConsumer<String, Runnable> read =
+        (getter, conversion) ->
+            selectSource(
+                code,
+                BOUND_MASK,
+                () -> {
+                  invokeVectors(code, "getWord", long.class);
+                  conversion.run();
+                },
+                () -> invokeGetter(code, column, getter, getUnboxedClass(type.javaClass())));
     switch (type.kind()) {
-      case TEXT -> invokeGetter(code, slot, "getText", Text.class);
-      case STRING -> invokeGetter(code, slot, "getString", String.class);
-      case BYTES -> invokeGetter(code, slot, "getBytes", byte[].class);
-      case INT -> invokeGetter(code, slot, "getInt", int.class);
-      case LONG -> invokeGetter(code, slot, "getLong", long.class);
-      case FLOAT -> invokeGetter(code, slot, "getFloat", float.class);
-      case DOUBLE -> invokeGetter(code, slot, "getDouble", double.class);
-      case BOOLEAN -> invokeGetter(code, slot, "getBoolean", boolean.class);
-      case DECIMAL -> invokeGetter(code, slot, "getDecimal", BigDecimal.class);
-      case INSTANT -> invokeGetter(code, slot, "getInstant", Instant.class);
-      case DATE -> invokeGetter(code, slot, "getDate", LocalDate.class);
-      case ENUM -> readConstant(code, type, slot);
-      case OPTIONAL -> readOptional(code, type, slot);
-      case LIST -> readList(code, type, slot);
-      case RECORD -> readRecord(code, type, slot);
-      case VOID -> throw new AssertionError(type);
+      case TEXT -> readText(code, column);
+      case STRING -> invokeGetter(code, column, "getString", String.class);
+      case BYTES -> invokeGetter(code, column, "getBytes", byte[].class);
+      case FLOAT -> invokeGetter(code, column, "getFloat", float.class);
+      case INT -> read.accept("getInt", code::l2i);
+      case LONG -> read.accept("getLong", () -> {});
+      case BOOLEAN -> read.accept("getBoolean", () -> code.l2i());
+      case DOUBLE ->
+          read.accept(
+              "getDouble",
+              () -> invokeStatic(code, Double.class, "longBitsToDouble", double.class, long.class));
+      case DECIMAL ->
+          read.accept(
+              "getDecimal",
+              () ->
+                  invokeStatic(
+                      loadParameter(code).loadConstant(ColumnVector.MAX_SCALE).iand(),
+                      Numbers.class,
+                      "createDecimal",
+                      BigDecimal.class,
+                      long.class,
+                      int.class));
+      case INSTANT ->
+          read.accept(
+              "getInstant",
+              () ->
+                  invokeStatic(
+                      loadParameter(code).i2l().lmul().lconst_0().dup2_x2().pop2(),
+                      Instant.class,
+                      "ofEpochSecond",
+                      Instant.class,
+                      long.class,
+                      long.class));
+      case DATE ->
+          read.accept(
+              "getDate",
+              () -> invokeStatic(code, FastDates.class, "ofEpochDay", LocalDate.class, long.class));
+      case ENUM -> readConstant(code, type, column);
+      case LIST -> readList(code, type, column);
+      case RECORD -> readRecord(code, type, column);
+      case OPTIONAL, VOID -> throw new AssertionError(type);
     }
     Class<?> unboxed = getUnboxedClass(type.javaClass());
     if (unboxed != type.javaClass()) {
@@ -139,12 +228,88 @@ public final class RecordFactoryGenerator extends ClassGenerator {
     }
   }
 
-  private void readConstant(CodeBuilder code, DataType type, int slot) {
+  /** Generates {@code bound} for a column that is in the mask that {@code maskGetter} returns. */
+  private void selectSource(
+      CodeBuilder code, @Nullable String maskGetter, Runnable bound, Runnable unbound) {
+    Label end = code.newLabel();
+    if (maskGetter != null && columnNumber < RowVectors.MAX_COLUMN_COUNT) {
+      Label isUnbound = code.newLabel();
+      invokeVirtual(code.aload(VECTORS_SLOT), RowVectors.class, maskGetter, long.class);
+      code.loadConstant(1L << columnNumber).land().lconst_0().lcmp().ifeq(isUnbound);
+      bound.run();
+      code.goto_(end).labelBinding(isUnbound);
+    }
+    unbound.run();
+    code.labelBinding(end);
+  }
+
+  /** A file's first batch is seldom observed, so both branches lead to one removable allocation. */
+  private void readText(CodeBuilder code, Runnable column) {
+    selectSource(
+        code,
+        "getObservedMask",
+        () -> {
+          invokeVirtual(
+              code.aload(VECTORS_SLOT).loadConstant(columnNumber),
+              RowVectors.class,
+              "getDictionary",
+              byte[].class,
+              int.class);
+          invokeVectors(code, "getWord", long.class);
+          code.dup2().loadConstant(Integer.SIZE).lushr().l2i().dup_x2().pop().l2i();
+        },
+        () -> {
+          invokeGetter(code, column, "getText", Text.class);
+          splitText(code);
+        });
+    invokeStatic(
+        code, TextAccess.class, "wrapBytes", Text.class, byte[].class, int.class, int.class);
+  }
+
+  /** Pushes the object of a dictionary's entry, which the getter creates on its first use. */
+  private void convertEntryOnce(
+      CodeBuilder code, DataType type, Runnable column, String finder, Class<?> result) {
+    Label end = code.newLabel();
+    selectSource(
+        code,
+        BOUND_MASK,
+        () -> {
+          invokeVectors(code, finder, result);
+          code.dup().ifnonnull(end).pop();
+        },
+        () -> {});
+    readValue(code, type, column);
+    selectSource(
+        code,
+        BOUND_MASK,
+        () -> {
+          int objectSlot = code.allocateLocal(TypeKind.REFERENCE);
+          code.dup()
+              .astore(objectSlot)
+              .aload(VECTORS_SLOT)
+              .loadConstant(columnNumber)
+              .iload(ROW_SLOT)
+              .aload(objectSlot);
+          invokeVirtual(
+              code,
+              RowVectors.class,
+              "putEntryObject",
+              void.class,
+              int.class,
+              int.class,
+              Object.class);
+        },
+        () -> {});
+    code.labelBinding(end);
+  }
+
+  private void readConstant(CodeBuilder code, DataType type, Runnable column) {
     Map<Text, Object> constantsByName = new LinkedHashMap<>();
     for (Object constant : type.javaClass().getEnumConstants()) {
       constantsByName.put(Text.of(((Enum<?>) constant).name()), constant);
     }
-    loadConstant(code.aload(slot).iload(ROW_SLOT), constantsByName, Map.class);
+    column.run();
+    loadConstant(code.iload(ROW_SLOT), constantsByName, Map.class);
     invokeStatic(
         code,
         RecordFactory.class,
@@ -155,48 +320,64 @@ public final class RecordFactoryGenerator extends ClassGenerator {
         Map.class);
   }
 
-  private void readOptional(CodeBuilder code, DataType type, int slot) {
-    invokeGetter(code, slot, "isNull", boolean.class)
-        .ifThenElse(
-            absent -> invokeStatic(absent, Optional.class, "empty", Optional.class),
-            present -> {
-              readObject(present, type.getElementType(), slot);
-              invokeStatic(present, Optional.class, "of", Optional.class, Object.class);
-            });
+  /** A list's elements have rows of their own, so their columns are never bound. */
+  private void readList(CodeBuilder code, DataType type, Runnable column) {
+    loadConstant(
+        code,
+        generateFactory(type.getElementType(), RowVectors.MAX_COLUMN_COUNT),
+        RecordFactory.class);
+    column.run();
+    invokeVirtual(
+        code.iload(ROW_SLOT).aload(VECTORS_SLOT),
+        RecordFactory.class,
+        "createList",
+        List.class,
+        BatchColumn.class,
+        int.class,
+        RowVectors.class);
   }
 
-  private void readList(CodeBuilder code, DataType type, int slot) {
-    loadConstant(code, generateFactory(type.getElementType()), RecordFactory.class);
-    code.aload(slot)
-        .iload(ROW_SLOT)
-        .invokevirtual(
-            describeClass(RecordFactory.class),
-            "createList",
-            describeMethod(List.class, BatchColumn.class, int.class));
-  }
-
-  private void readRecord(CodeBuilder code, DataType type, int slot) {
-    invokeGetter(code, slot, "checkRecord", void.class);
+  private void readRecord(CodeBuilder code, DataType type, Runnable column) {
+    int recordSlot = code.allocateLocal(TypeKind.REFERENCE);
+    column.run();
+    code.astore(recordSlot);
+    invokeGetter(code, () -> code.aload(recordSlot), "checkRecord", void.class);
     MethodHandle constructor = RecordHandles.findConstructor(type);
     loadConstant(code, constructor, MethodHandle.class);
-    int childSlot = code.allocateLocal(TypeKind.REFERENCE);
     for (int index = 0; index < type.components().size(); index++) {
-      code.aload(slot)
-          .loadConstant(index)
-          .invokevirtual(
-              describeClass(BatchColumn.class),
-              "getChild",
-              describeMethod(BatchColumn.class, int.class))
-          .astore(childSlot);
-      readObject(code, type.components().get(index), childSlot);
+      int childIndex = index;
+      readObject(
+          code,
+          type.components().get(index),
+          () ->
+              invokeVirtual(
+                  code.aload(recordSlot).loadConstant(childIndex),
+                  BatchColumn.class,
+                  "getChild",
+                  BatchColumn.class,
+                  int.class));
     }
     invokeHandle(code, constructor);
   }
 
-  private static CodeBuilder invokeGetter(
-      CodeBuilder code, int slot, String name, Class<?> result) {
-    return code.aload(slot)
-        .iload(ROW_SLOT)
-        .invokevirtual(describeClass(BatchColumn.class), name, describeMethod(result, int.class));
+  private CodeBuilder loadParameter(CodeBuilder code) {
+    invokeVirtual(
+        code.aload(VECTORS_SLOT).loadConstant(columnNumber),
+        RowVectors.class,
+        "getParameter",
+        int.class,
+        int.class);
+    return code;
+  }
+
+  private void invokeVectors(CodeBuilder code, String name, Class<?> result) {
+    code.aload(VECTORS_SLOT).loadConstant(columnNumber).iload(ROW_SLOT);
+    invokeVirtual(code, RowVectors.class, name, result, int.class, int.class);
+  }
+
+  private static void invokeGetter(
+      CodeBuilder code, Runnable column, String name, Class<?> result) {
+    column.run();
+    invokeVirtual(code.iload(ROW_SLOT), BatchColumn.class, name, result, int.class);
   }
 }

@@ -73,7 +73,6 @@ final class Counters {
 
   void startRecord() {
     recordNumber++;
-    guard.recordProgress();
   }
 
   void discardRecord() {

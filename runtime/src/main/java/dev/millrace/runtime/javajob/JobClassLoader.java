@@ -2,6 +2,7 @@ package dev.millrace.runtime.javajob;
 
 import dev.millrace.api.Job;
 import dev.millrace.api.TextAccess;
+import dev.millrace.runtime.bytecode.FastDates;
 import dev.millrace.runtime.bytecode.LoaderBoundServices;
 import dev.millrace.runtime.bytecode.OwnClasses;
 import dev.millrace.runtime.bytecode.PartialSplit;
@@ -23,6 +24,7 @@ public class JobClassLoader extends URLClassLoader {
   private static final List<Class<?>> RUNTIME_CLASSES =
       List.of(
           EnumHashes.class,
+          FastDates.class,
           LoaderBoundServices.class,
           OrderedFactories.class,
           PartialSplit.class,

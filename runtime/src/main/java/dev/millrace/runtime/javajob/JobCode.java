@@ -5,8 +5,11 @@ import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.encoding.Encoding;
 import dev.millrace.runtime.codec.Codec;
 import dev.millrace.runtime.codec.CodecGenerator;
+import dev.millrace.runtime.codec.KeyPacker;
+import dev.millrace.runtime.codec.KeyPackerGenerator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The classes that are loaded, generated and copied for one job class. Holds no data of any job.
@@ -30,6 +33,8 @@ final class JobCode {
   final ClassCopy<ValuesFactory> groupValues =
       new ClassCopy<>(ValuesFactory.class, GroupValues.class);
 
+  private @Nullable KeyPacker keyPacker;
+
   JobCode(JobClass jobClass, boolean mayRetainViews) {
     this.jobClass = jobClass;
     this.mayRetainViews = mayRetainViews;
@@ -45,6 +50,19 @@ final class JobCode {
         ? referenceCodecs.computeIfAbsent(
             encoding, _ -> CodecGenerator.generateReferenceCodec(type, encoding))
         : stageCode.getCodec(type, encoding);
+  }
+
+  /** Returns null if the job's keys have no form as words. */
+  synchronized @Nullable KeyPacker findKeyPacker() {
+    if (keyPacker == null) {
+      keyPacker =
+          KeyPackerGenerator.generatePacker(
+                  jobClass.keyType(),
+                  getEmitCodec(Encoding.AGGREGATE, false),
+                  jobClass.aggregates().getLaneCount())
+              .orElse(null);
+    }
+    return keyPacker;
   }
 
   ColumnFormatter createKeyFormatter() {

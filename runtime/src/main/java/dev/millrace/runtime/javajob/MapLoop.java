@@ -1,5 +1,7 @@
 package dev.millrace.runtime.javajob;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.millrace.api.Counter;
 import dev.millrace.api.Emitter;
 import dev.millrace.api.Line;
@@ -12,14 +14,19 @@ import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.RecordSink;
 import dev.millrace.format.record.StageSettings;
 import dev.millrace.format.record.TaskContext;
+import dev.millrace.format.record.WordBatch;
 import dev.millrace.format.text.LineBlock;
 import dev.millrace.format.text.LineScanner;
 import dev.millrace.format.vector.BatchColumn;
 import dev.millrace.format.vector.Projection;
 import dev.millrace.format.vector.RecordFactory;
 import dev.millrace.format.vector.RowBatch;
+import dev.millrace.format.vector.RowVectors;
 import dev.millrace.runtime.codec.Codec;
+import dev.millrace.runtime.codec.KeyPacker;
+import dev.millrace.runtime.codec.PackedRecords;
 import dev.millrace.table.pipeline.SpellingMasks;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * template.
  */
 final class MapLoop implements Runnable, Emitter<Object, Object> {
+  private static final int BATCHES_PER_PACKING_TRIAL = 64;
+
   private final Mapper<Object, Object, Object> job;
   private final TaskContext context;
   private final TaskGuard guard;
@@ -44,8 +53,26 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
   private final PendingRecords pendingRecords;
   private final BadRecordPolicy badRecordPolicy;
 
+  private final RowVectors vectors;
+
+  // Null unless the sink takes words, and the job's keys have them.
+  private final @Nullable KeyPacker keyPacker;
+  private final @Nullable PackedRecords packed;
+
+  /** Whether {@link #emit} tries to pack keys, which pauses while none has words. */
+  private boolean packsKeys;
+
+  private int rowBatchCount;
+
+  /** The end of the lines or rows to map before the next flush. A full batch sets it to 0. */
+  private int endPosition;
+
   /** Whether the current line may yet be skipped, so that the sink must not get its records. */
   private boolean isBatchDiscardable;
+
+  // The sizes of the batches before the current record, if that may be skipped.
+  private int committedCount;
+  private int committedPackedCount;
 
   private long inputRecordCount;
 
@@ -76,6 +103,13 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
     this.pendingRecords = new PendingRecords(context, laneCount);
     this.badRecordPolicy = new BadRecordPolicy(context, instance.sideFiles::getJobJar);
     this.isBatchDiscardable = context.getBadRecords().getMaxCount() > 0;
+    this.vectors =
+        new RowVectors(inputBinding == null ? List.of() : inputBinding.projection().fields());
+    this.keyPacker =
+        sink.acceptsWords() && partitioner == null && !context.isReference()
+            ? code.findKeyPacker()
+            : null;
+    this.packed = keyPacker == null ? null : new PackedRecords(keyPacker, laneCount, vectors);
   }
 
   @Override
@@ -112,6 +146,7 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
     }
     context.addInputRecords(inputRecordCount);
     isBatchDiscardable = false;
+    packsKeys = false;
     try {
       guard.resumeInterrupt();
       job.finishMap(this);
@@ -126,68 +161,92 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
     isBatchDiscardable |= block.triesEmptyText();
     int lineIndex = 0;
     while (lineIndex < block.getLineCount()) {
+      endPosition = block.getLineCount();
       guard.resumeInterrupt();
       lineIndex = fillBatch(block, lineIndex);
-      guard.suspendInterrupt();
-      guard.throwIfFailed();
-      pendingRecords.flushTo(sink);
-      if (batch.isFull()) {
-        batch.flushTo(sink);
-      }
+      flushBatch();
     }
   }
 
   /** Maps lines until the batch is full or the block ends; returns the next line's index. */
   private int fillBatch(LineBlock block, int lineIndex) {
-    for (;
-        lineIndex < block.getLineCount() && !batch.isFull() && !pendingRecords.hasFile();
-        lineIndex++) {
-      int committedCount = batch.getRecordCount();
+    for (; lineIndex < endPosition; lineIndex++) {
       inputRecordCount++;
-      counters.startRecord();
+      startRecord();
       try {
         job.map(block.getLine(lineIndex), this);
       } catch (Throwable thrown) {
         skipOrFail(block, lineIndex, thrown);
-        discardOutput(committedCount);
+        discardOutput();
       }
     }
     return lineIndex;
   }
 
-  private void mapBlock(RowBatch rows, RecordFactory factory) {
-    int position = 0;
-    while (position < rows.getSelectedCount()) {
-      guard.resumeInterrupt();
-      position = fillBatch(rows, factory, position);
-      guard.suspendInterrupt();
-      guard.throwIfFailed();
-      pendingRecords.flushTo(sink);
-      if (batch.isFull()) {
-        batch.flushTo(sink);
-      }
+  private void flushBatch() {
+    guard.suspendInterrupt();
+    guard.throwIfFailed();
+    pendingRecords.flushTo(sink);
+    if (batch.isFull()) {
+      batch.flushTo(sink);
     }
   }
 
-  /** Maps rows until the batch is full or {@code rows} ends; returns the next position. */
+  private void mapBlock(RowBatch rows, RecordFactory factory) {
+    boolean triesPacking =
+        packed != null && (packsKeys || rowBatchCount % BATCHES_PER_PACKING_TRIAL == 0);
+    rowBatchCount++;
+    if (!context.isReference()) {
+      vectors.bindBatch(rows, !triesPacking);
+    }
+    if (packed != null) {
+      packed.startRows();
+    }
+    packsKeys = triesPacking;
+    int packedCount = 0;
+    int position = 0;
+    while (position < rows.getSelectedCount()) {
+      endPosition = Math.min(rows.getSelectedCount(), position + WordBatch.CAPACITY);
+      guard.resumeInterrupt();
+      position = fillBatch(rows, factory, position);
+      flushBatch();
+      if (packed != null && packed.recordCount > 0) {
+        packedCount += packed.recordCount;
+        sink.writeWords(packed);
+        packed.recordCount = 0;
+      }
+    }
+    inputRecordCount += position;
+    packsKeys &= packedCount > 0 || batch.getRecordCount() == 0;
+  }
+
+  /** Maps rows until a batch is full or {@code rows} ends; returns the next position. */
   private int fillBatch(RowBatch rows, RecordFactory factory, int position) {
     int[] selectedRows = rows.getSelectedRows();
     BatchColumn records = rows.getRecordColumn();
-    for (int selectedCount = rows.getSelectedCount();
-        position < selectedCount && !batch.isFull() && !pendingRecords.hasFile();
-        position++) {
+    for (; position < endPosition; position++) {
       int row = selectedRows == null ? position : selectedRows[position];
-      int committedCount = batch.getRecordCount();
-      inputRecordCount++;
-      counters.startRecord();
+      if (packed != null) {
+        packed.row = row;
+      }
+      startRecord();
       try {
-        job.map(factory.createObject(records, row), this);
+        job.map(factory.createObject(records, row, vectors), this);
       } catch (Throwable thrown) {
         skipOrFail(rows, row, thrown);
-        discardOutput(committedCount);
+        discardOutput();
       }
     }
     return position;
+  }
+
+  private void startRecord() {
+    guard.recordProgress();
+    if (isBatchDiscardable) {
+      committedCount = batch.getRecordCount();
+      committedPackedCount = packed == null ? 0 : packed.recordCount;
+      counters.startRecord();
+    }
   }
 
   private void skipOrFail(RowBatch rows, int row, Throwable thrown) {
@@ -212,6 +271,13 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
   @Override
   public void emit(Object key, Object value) {
     guard.checkWrite();
+    if (packsKeys) {
+      if (requireNonNull(packed).recordCount == WordBatch.CAPACITY) {
+        endPosition = 0;
+      } else if (requireNonNull(keyPacker).tryPackRecord(key, value, packed)) {
+        return;
+      }
+    }
     int keyStart = batch.getByteCount();
     int keyEnd = keyCodec.encode(key, batch, keyStart);
     int partition =
@@ -231,8 +297,11 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
     if (partitioner != null) {
       batch.setLastPartition(partition);
     }
-    if (batch.isOverfull()) {
-      flushWithinRecord();
+    if (batch.isFull()) {
+      endPosition = 0;
+      if (batch.isOverfull()) {
+        flushWithinRecord();
+      }
     }
   }
 
@@ -244,8 +313,11 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
     }
   }
 
-  /** Keeps the {@code committedCount} records that the batch held before the skipped record. */
-  private void discardOutput(int committedCount) {
+  /** Discards what the current record has emitted and counted. */
+  private void discardOutput() {
+    if (packed != null) {
+      packed.recordCount = committedPackedCount;
+    }
     if (pendingRecords.hasFile()) {
       pendingRecords.truncate(committedCount);
       batch.truncate(0);

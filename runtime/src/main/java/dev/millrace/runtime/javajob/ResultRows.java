@@ -12,6 +12,7 @@ import dev.millrace.format.record.ResultBlock;
 import dev.millrace.format.vector.BatchColumn;
 import dev.millrace.format.vector.RecordFactory;
 import dev.millrace.format.vector.RowBatch;
+import dev.millrace.format.vector.RowVectors;
 import dev.millrace.runtime.codec.Codec;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +54,7 @@ final class ResultRows extends RecordFactory implements RowBatch {
   }
 
   @Override
-  public Object createObject(BatchColumn column, int row) {
+  public Object createObject(BatchColumn column, int row, RowVectors vectors) {
     Object value =
         valueCodec.decode(
             decoder.reset(block.bytes(), block.getValueOffset(row), block.getValueLength(row)));

@@ -7,6 +7,7 @@ import dev.millrace.format.filter.InputFilter;
 import dev.millrace.format.vector.Projection;
 import dev.millrace.format.vector.RecordFactory;
 import dev.millrace.format.vector.RowBatch;
+import dev.millrace.format.vector.RowVectors;
 import dev.millrace.runtime.codec.RecordFactoryGenerator;
 import dev.millrace.runtime.codec.TypeResolver;
 import dev.millrace.storage.FileSystem;
@@ -58,13 +59,15 @@ public final class ParquetFixture {
     RecordFactory factory = RecordFactoryGenerator.generateFactory(dataType);
     var projection =
         new Projection(RecordFactoryGenerator.describeField(dataType).children(), true);
+    var vectors = new RowVectors(projection.fields());
     List<T> records = new ArrayList<>();
     try (var reader =
         ParquetReader.open(
             storage, range, projection, InputFilter.of(RowPredicate.TRUE), bufferBytes)) {
       for (RowBatch batch = reader.readNext(); batch != null; batch = reader.readNext()) {
+        vectors.bindBatch(batch, true);
         for (int row = 0; row < batch.getRowCount(); row++) {
-          records.add(type.cast(factory.createObject(batch.getRecordColumn(), row)));
+          records.add(type.cast(factory.createObject(batch.getRecordColumn(), row, vectors)));
         }
       }
       assertThat(reader.getProcessedBytes()).isEqualTo(range.length());

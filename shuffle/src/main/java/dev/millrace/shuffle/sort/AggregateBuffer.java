@@ -5,10 +5,12 @@ import static dev.millrace.format.record.Loops.hoistNullCheck;
 import dev.millrace.format.record.Aggregates;
 import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.SortedRecords;
+import dev.millrace.format.record.WordBatch;
 import dev.millrace.shuffle.aggregate.LaneFolder;
 import dev.millrace.shuffle.aggregate.ValueFolder;
 import dev.millrace.shuffle.memory.TaskMemory;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Folds the lanes of aggregated values in an {@link AggregateTable}, whose rows each have a key
@@ -39,11 +41,23 @@ final class AggregateBuffer implements SortBuffer {
   private final int[] rowOffsets = new int[KeyWords.MAX_KEY_COUNT];
   private final long[] differences = new long[KeyWords.MAX_KEY_COUNT];
 
+  private final int[] differingIndexes = new int[KeyWords.MAX_KEY_COUNT];
+
+  /** Holds the key of a record of {@link #words}. */
+  private final RecordBatch encodedKey;
+
+  /** The source of the current chunk, unless that has encoded keys. */
+  private @Nullable WordBatch words;
+
+  private int wordVersion;
+
   @SuppressWarnings("unused") // Written so that the JIT compiler keeps the prefetching loads.
   private long prefetchedSum;
 
   /** Creates a buffer that uses the arrays of the empty {@code records}. */
-  AggregateBuffer(TaskMemory memory, RecordBuffer records, Aggregates aggregates) {
+  AggregateBuffer(
+      TaskMemory memory, RecordBuffer records, Aggregates aggregates, int partitionCount) {
+    this.encodedKey = new RecordBatch(partitionCount, 0);
     this.entries = records.entries;
     this.sorter = records.sorter;
     this.aggregates = aggregates;
@@ -60,12 +74,37 @@ final class AggregateBuffer implements SortBuffer {
     while (index < batch.getRecordCount() && table.tryReserveRow()) {
       int count = Math.min(batch.getRecordCount() - index, KeyWords.MAX_KEY_COUNT);
       matchKeys(batch, index, count);
-      int addedCount = addValues(batch, index, count);
+      int addedCount = addValues(batch, batch.getLanes(), index, count);
       index += addedCount;
       if (addedCount < count) {
         break;
       }
     }
+    return index;
+  }
+
+  /** Like {@link #addRecords}. */
+  int addWords(WordBatch batch, int startIndex) {
+    if (batch.version != wordVersion) {
+      wordVersion = batch.version;
+      table.forgetKeys();
+    }
+    words = batch;
+    int index = startIndex;
+    while (index < batch.recordCount && table.tryReserveRow() && tryWidenKeys(batch.wordCount)) {
+      int count = Math.min(batch.recordCount - index, KeyWords.MAX_KEY_COUNT);
+      keys.copyWords(batch, index, count, table.wordCount);
+      compareKeys(count);
+      if (entries.getCount() > MAX_CACHED_ROW_COUNT) {
+        batch.prefetchKeys(differingIndexes, selectDifferingKeys(index, count));
+      }
+      int addedCount = addValues(encodedKey, batch.lanes, index, count);
+      index += addedCount;
+      if (addedCount < count) {
+        break;
+      }
+    }
+    words = null;
     return index;
   }
 
@@ -92,6 +131,15 @@ final class AggregateBuffer implements SortBuffer {
     if (longKeyCount > 0) {
       hashLongKeys(batch, start, count);
     }
+    compareKeys(count);
+    for (int index = 0; longKeyCount > 0 && index < count; index++) {
+      if (differences[index] == 0 && !hasKeySuffix(rowOffsets[index], batch, start + index)) {
+        differences[index] = 1;
+      }
+    }
+  }
+
+  private void compareKeys(int count) {
     table.findRowOffsets(keys.hashes, rowOffsets, count);
     Arrays.fill(differences, 0);
     if (entries.getCount() > MAX_CACHED_ROW_COUNT) {
@@ -100,11 +148,25 @@ final class AggregateBuffer implements SortBuffer {
     for (int word = 0; word < table.wordCount; word++) {
       compareWords(keys.columns[word], laneCount + word, count);
     }
-    for (int index = 0; longKeyCount > 0 && index < count; index++) {
-      if (differences[index] == 0 && !hasKeySuffix(rowOffsets[index], batch, start + index)) {
-        differences[index] = 1;
+  }
+
+  private boolean tryWidenKeys(int wordCount) {
+    while (table.wordCount < wordCount) {
+      if (!table.tryWidenKeys()) {
+        return false;
       }
     }
+    return true;
+  }
+
+  /** Fills {@link #differingIndexes} without a branch, and returns their number. */
+  private int selectDifferingKeys(int start, int count) {
+    int selectedCount = 0;
+    for (int index = 0; index < count; index++) {
+      differingIndexes[selectedCount] = start + index;
+      selectedCount += (int) ((differences[index] | -differences[index]) >>> 63);
+    }
+    return selectedCount;
   }
 
   private void hashLongKeys(RecordBatch batch, int start, int count) {
@@ -147,7 +209,7 @@ final class AggregateBuffer implements SortBuffer {
 
   /** Returns whether a row that has a record's key words also has the rest of the key. */
   private boolean hasKeySuffix(int rowOffset, RecordBatch batch, int recordIndex) {
-    int length = batch.getKeyLength(recordIndex);
+    int length = words == null ? batch.getKeyLength(recordIndex) : 0;
     return length < KeyWords.getLongKeyBytes(table.wordCount)
         || entries.hasKey(
             entries.getAddress(table.getEntryIndex(rowOffset)),
@@ -157,15 +219,14 @@ final class AggregateBuffer implements SortBuffer {
   }
 
   /** Returns how many of the chunk's records were added before memory was exhausted. */
-  private int addValues(RecordBatch batch, int start, int count) {
-    long[] lanes = batch.getLanes();
+  private int addValues(RecordBatch batch, long[] lanes, int start, int count) {
     int index = 0;
     while ((index =
             folder.foldMatches(table.rows, rowOffsets, differences, lanes, start, index, count))
         < count) {
       int slotIndex = findSlot(batch, start + index, index);
       if (slotIndex != FOUND_ROW) {
-        if (!tryAddRecord(batch, start + index, index, slotIndex)) {
+        if (!tryAddRecord(batch, lanes, start + index, index, slotIndex)) {
           break;
         }
         index++;
@@ -200,20 +261,27 @@ final class AggregateBuffer implements SortBuffer {
     return slotIndex;
   }
 
-  private boolean tryAddRecord(RecordBatch batch, int recordIndex, int index, int slotIndex) {
+  private boolean tryAddRecord(
+      RecordBatch batch, long[] lanes, int recordIndex, int index, int slotIndex) {
+    int keyIndex = recordIndex;
+    if (words != null) {
+      batch.truncate(0);
+      int length = words.encodeKey(recordIndex, batch);
+      keyIndex = batch.commitRecord(length, length);
+    }
     if (!table.tryReserveRow()
         || entries.addEntry(
-                batch.getPartition(recordIndex),
+                batch.getPartition(keyIndex),
                 batch.getBytes(),
-                batch.getKeyOffset(recordIndex),
-                batch.getKeyLength(recordIndex),
+                batch.getKeyOffset(keyIndex),
+                batch.getKeyLength(keyIndex),
                 0)
             == PageArena.NO_ADDRESS) {
       return false;
     }
     int offset = table.addRow((int) keys.hashes[index], slotIndex);
     long[] rows = table.rows;
-    System.arraycopy(batch.getLanes(), recordIndex * laneCount, rows, offset, laneCount);
+    System.arraycopy(lanes, recordIndex * laneCount, rows, offset, laneCount);
     for (int word = 0; word < table.wordCount; word++) {
       rows[offset + laneCount + word] = keys.columns[word][index];
     }

@@ -49,7 +49,7 @@ final class AggregateTable {
 
   private int entryCount;
 
-  /** The rows of earlier entries have the words of another width. */
+  /** The words of earlier entries have another width or meaning. */
   private int firstIndexedEntry;
 
   /** How much of {@link #rows} is reserved in the task's memory, and may be used. */
@@ -98,7 +98,7 @@ final class AggregateTable {
     hashes[entryCount] = hash;
     int offset = getRowOffset(entryCount++);
     slots[slotIndex] = (hash & ~ROW_MASK) | entryCount;
-    if (entryCount * MIN_SLOTS_PER_ROW > slots.length) {
+    if ((entryCount - firstIndexedEntry) * MIN_SLOTS_PER_ROW > slots.length) {
       growSlots();
     }
     return offset;
@@ -109,20 +109,23 @@ final class AggregateTable {
     if (!tryResizeRows(wordCount + 1)) {
       return false;
     }
-    firstIndexedEntry = entryCount;
-    Arrays.fill(slots, EMPTY_SLOT);
+    forgetKeys();
     return true;
   }
 
-  /** Discards all rows. The index keeps a size that suits as many rows again. */
-  void clear() {
-    if (entryCount > 0) {
-      if (slots.length > MIN_SLOT_COUNT && entryCount * MIN_SLOTS_PER_ROW < slots.length / 4) {
-        slots = new int[MIN_SLOT_COUNT];
-      } else {
-        Arrays.fill(slots, EMPTY_SLOT);
-      }
+  /** Empties the index, which keeps a size that suits as many keys again. */
+  void forgetKeys() {
+    int keyCount = entryCount - firstIndexedEntry;
+    if (keyCount > 0 && keyCount * MIN_SLOTS_PER_ROW < slots.length / 16) {
+      slots = new int[Math.max(MIN_SLOT_COUNT, slots.length / 4)];
+    } else if (keyCount > 0) {
+      Arrays.fill(slots, EMPTY_SLOT);
     }
+    firstIndexedEntry = entryCount;
+  }
+
+  void clear() {
+    forgetKeys();
     memory.releaseBytes((long) reservedLength * Long.BYTES);
     if ((long) rows.length * Long.BYTES > memory.getMergeBudgetBytes()) {
       rows = new long[0];

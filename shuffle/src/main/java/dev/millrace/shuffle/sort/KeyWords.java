@@ -4,12 +4,14 @@ import static dev.millrace.format.record.Loops.hoistNullCheck;
 
 import dev.millrace.format.record.ByteArrays;
 import dev.millrace.format.record.RecordBatch;
+import dev.millrace.format.record.WordBatch;
 import java.util.Arrays;
 
 /**
  * The keys of a chunk of records as columns of machine words, with their hashes. A key is padded
  * with zeros, and its last byte holds the length. A long key, which does not leave that byte free,
- * is truncated, so equal words prove equal keys only for the others.
+ * is truncated, so equal words prove equal keys only for the others. The keys of a {@link
+ * WordBatch} keep their words, and have the top bit of that byte set.
  *
  * <p>Each loop handles one word of all keys. C2 compiles it to a third of the instructions that a
  * loop over whole keys needs, and no branch depends on a key's length.
@@ -18,7 +20,7 @@ final class KeyWords {
   static final int MAX_KEY_COUNT = 256;
 
   /** A batch's padding lets a loop read this many words at any key. */
-  static final int MAX_WORD_COUNT = RecordBatch.PADDING_BYTES / Long.BYTES;
+  static final int MAX_WORD_COUNT = WordBatch.MAX_WORD_COUNT;
 
   private static final int MAX_BYTES = MAX_WORD_COUNT * Long.BYTES;
   private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
@@ -26,7 +28,10 @@ final class KeyWords {
   /** At {@code MAX_BYTES + n}, the mask of a word at which {@code n} bytes of a key remain. */
   private static final long[] MASKS = new long[2 * MAX_BYTES];
 
+  private static final long[] WORD_TAGS = new long[MAX_KEY_COUNT];
+
   static {
+    Arrays.fill(WORD_TAGS, Long.MIN_VALUE);
     Arrays.fill(MASKS, MAX_BYTES + Long.BYTES, MASKS.length, -1);
     for (int byteCount = 1; byteCount < Long.BYTES; byteCount++) {
       MASKS[MAX_BYTES + byteCount] = (1L << (Byte.SIZE * byteCount)) - 1;
@@ -58,7 +63,7 @@ final class KeyWords {
       long tag = length + 1L;
       if (length > maxLength) {
         length = maxLength;
-        tag = -1;
+        tag = Byte.MAX_VALUE;
         longKeyCount++;
       }
       ranges[index] = (long) offset << Integer.SIZE | (MAX_BYTES + length);
@@ -72,6 +77,24 @@ final class KeyWords {
     for (int word = 0; word < wordCount; word++) {
       loadColumn(bytes, ranges, count, columns[word], word * Long.BYTES);
     }
+    finishWords(count, wordCount);
+  }
+
+  /** Fills {@link #columns} and {@link #hashes} for {@code count} records from {@code start}. */
+  void copyWords(WordBatch batch, int start, int count, int wordCount) {
+    for (int word = 0; word < wordCount; word++) {
+      if (word < batch.wordCount) {
+        System.arraycopy(
+            batch.words, word * WordBatch.COLUMN_STRIDE + start, columns[word], 0, count);
+      } else {
+        Arrays.fill(columns[word], 0);
+      }
+    }
+    System.arraycopy(WORD_TAGS, 0, hashes, 0, count);
+    finishWords(count, wordCount);
+  }
+
+  private void finishWords(int count, int wordCount) {
     addTags(columns[wordCount - 1], hashes, count);
     for (int word = 0; word < wordCount; word++) {
       hashColumn(columns[word], hashes, count);

@@ -5,6 +5,7 @@ import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.RecordSink;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.format.record.TaskContext;
+import dev.millrace.format.record.WordBatch;
 import dev.millrace.shuffle.aggregate.FoldedRecords;
 import dev.millrace.shuffle.aggregate.LaneFolder;
 import dev.millrace.shuffle.memory.TaskMemory;
@@ -39,7 +40,10 @@ public final class RecordCollector implements RecordSink, AutoCloseable {
     isFoldingLanes = laneCount > 0;
     encodedBatch = new RecordBatch(context.getPartitionCount(), 0);
     groups = memory.getWorkspace(RecordBuffer.class, () -> new RecordBuffer(memory));
-    buffer = isFoldingLanes ? new AggregateBuffer(memory, groups, aggregates) : groups;
+    buffer =
+        isFoldingLanes
+            ? new AggregateBuffer(memory, groups, aggregates, context.getPartitionCount())
+            : groups;
   }
 
   @Override
@@ -57,6 +61,30 @@ public final class RecordCollector implements RecordSink, AutoCloseable {
       buffer = groups;
     }
     addBatch(isFoldingLanes || getLaneCount() == 0 ? batch : encodeLanes(batch));
+  }
+
+  @Override
+  public boolean acceptsWords() {
+    return isFoldingLanes;
+  }
+
+  @Override
+  public void writeWords(WordBatch batch) {
+    if (buffer instanceof AggregateBuffer rows) {
+      hasRecords = true;
+      for (int index = 0; (index = rows.addWords(batch, index)) < batch.recordCount; ) {
+        spillBuffer();
+      }
+      return;
+    }
+    var records = new RecordBatch(context.getPartitionCount(), laneCount);
+    for (int index = 0; index < batch.recordCount; index++) {
+      System.arraycopy(
+          batch.lanes, index * laneCount, records.reserveLanes(), index * laneCount, laneCount);
+      int end = batch.encodeKey(index, records);
+      records.commitRecord(end, end);
+    }
+    writeBatch(records);
   }
 
   /** Returns the time spent so far on sorting and writing spills. */

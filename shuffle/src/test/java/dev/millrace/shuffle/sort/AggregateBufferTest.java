@@ -57,7 +57,7 @@ class AggregateBufferTest {
 
   /** Checks the sums of random {@code keys}, and returns the number of entries that they took. */
   private int foldKeys(List<byte[]> keys) {
-    var buffer = new AggregateBuffer(memory, records, Aggregates.parse("sum:long"));
+    var buffer = new AggregateBuffer(memory, records, Aggregates.parse("sum:long"), 1);
     var random = new Random(1);
     var batch = new RecordBatch(1, 1);
     Map<String, Long> expected = new TreeMap<>();

@@ -38,6 +38,8 @@ final class JitDirectivesTest {
           CodecGenerator.class.getName(),
           "dev.millrace.runtime.codec.GeneratedFactory",
           RecordFactoryGenerator.class.getName(),
+          "dev.millrace.runtime.codec.GeneratedPacker",
+          "dev.millrace.runtime.codec.KeyPackerGenerator",
           "dev.millrace.shuffle.aggregate.GeneratedFolder",
           "dev.millrace.shuffle.aggregate.LaneFolderGenerator");
 

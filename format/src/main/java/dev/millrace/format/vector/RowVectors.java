@@ -1,0 +1,257 @@
+package dev.millrace.format.vector;
+
+import static dev.millrace.format.record.Loops.hoistNullCheck;
+
+import dev.millrace.api.internal.ByteRange;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link ColumnVector}s of a batch in one array, so that generated code reads a value with one
+ * load at a constant distance from the row ({@code journal/decisions/map-loop.md}). The fields that
+ * are not records are numbered depth-first. Where a column is not bound, its getters give the same
+ * values.
+ */
+public final class RowVectors {
+  public static final int MAX_ROW_COUNT = 1024;
+  public static final int MAX_COLUMN_COUNT = Long.SIZE;
+
+  /** The padding puts the columns of a row into different cache sets. */
+  private static final int COLUMN_STRIDE = MAX_ROW_COUNT + 8;
+
+  /** The objects of a longer dictionary would take too much memory. */
+  private static final int MAX_CONVERTED_BYTES = 6 << 20;
+
+  /** Its index is beyond that of any entry. */
+  private static final long NO_RANGE = -1L >>> 1;
+
+  private final List<Field> fields;
+  private final long[] words;
+  private final boolean[] nulls;
+
+  // By column.
+  private final int[] parameters;
+
+  private final @Nullable TextDictionary[] dictionaries;
+  private final byte[][] dictionaryBytes;
+  private final @Nullable String[][] entryStrings;
+  private final @Nullable Object[][] entryConstants;
+
+  private final ColumnVector vector = new ColumnVector();
+  private long boundMask;
+  private long observedMask;
+  private int version;
+
+  @SuppressWarnings("unused") // Written so that the JIT compiler keeps the prefetching loads.
+  private int prefetchedSum;
+
+  public RowVectors(List<Field> fields) {
+    this.fields = fields;
+    int columnCount = Math.min(MAX_COLUMN_COUNT, countColumns(fields));
+    words = new long[columnCount * COLUMN_STRIDE];
+    nulls = new boolean[words.length];
+    parameters = new int[columnCount];
+
+    dictionaries = new TextDictionary[columnCount];
+    dictionaryBytes = new byte[columnCount][];
+    entryStrings = new String[columnCount][0];
+    entryConstants = new Object[columnCount][0];
+  }
+
+  /** Binds those columns of {@code batch} that supply vectors, and unbinds the others. */
+  public void bindBatch(RowBatch batch, boolean prefetchesTexts) {
+    long previousMask = boundMask;
+    boundMask = 0;
+    observedMask = 0;
+    if (batch.getRowCount() <= MAX_ROW_COUNT && batch.getSelectedCount() > 0) {
+      bindChildren(fields, batch.getRecordColumn(), 0, batch.getRowCount(), prefetchesTexts);
+    }
+    version += (previousMask & ~boundMask) == 0 ? 0 : 1;
+  }
+
+  /** Returns a bit for each bound column. */
+  public long getBoundMask() {
+    return boundMask;
+  }
+
+  /** Returns a bit for each bound column of texts whose getter has no spelling left to record. */
+  public long getObservedMask() {
+    return observedMask;
+  }
+
+  /** Returns a number that changes whenever a column gets another dictionary or is unbound. */
+  public int getVersion() {
+    return version;
+  }
+
+  /** Returns the column whose latest dictionary has the array {@code bytes}, or -1. */
+  public int findColumn(byte[] bytes) {
+    return Arrays.asList(dictionaryBytes).indexOf(bytes);
+  }
+
+  /** Returns a bound column whose entry in {@code row} has the object {@code string}, or -1. */
+  @SuppressWarnings({"ReferenceEquality", "StringEquality"}) // An entry has one object.
+  public int findColumn(int row, String string) {
+    int column = dictionaries.length - 1;
+    while (column >= 0
+        && ((boundMask >>> column & 1) == 0 || findEntryString(column, row) != string)) {
+      column--;
+    }
+    return column;
+  }
+
+  /** Returns the strings so far, each at its range shifted right by {@link #getParameter}. */
+  public @Nullable String[] getEntryStrings(int column) {
+    return entryStrings[column];
+  }
+
+  public @Nullable TextDictionary findDictionary(int column) {
+    return dictionaries[column];
+  }
+
+  // Generated code calls the following methods, for a bound column.
+
+  public long getWord(int column, int row) {
+    return words[row + column * COLUMN_STRIDE];
+  }
+
+  public boolean isNull(int column, int row) {
+    return nulls[row + column * COLUMN_STRIDE];
+  }
+
+  public int getParameter(int column) {
+    return parameters[column];
+  }
+
+  public byte[] getDictionary(int column) {
+    return dictionaryBytes[column];
+  }
+
+  /** Returns what {@link #putEntryObject} stored, without loading it into the processor's cache. */
+  public @Nullable String findEntryString(int column, int row) {
+    @Nullable String[] strings = entryStrings[column];
+    int index = getEntryIndex(column, row);
+    return index < strings.length ? strings[index] : null;
+  }
+
+  public @Nullable Object findEntryConstant(int column, int row) {
+    @Nullable Object[] constants = entryConstants[column];
+    int index = getEntryIndex(column, row);
+    return index < constants.length ? constants[index] : null;
+  }
+
+  /** Stores the string or the enum constant of the dictionary's entry in {@code row}. */
+  public void putEntryObject(int column, int row, Object object) {
+    @Nullable Object[][] objects = object instanceof String ? entryStrings : entryConstants;
+    int byteCount = dictionaryBytes[column].length;
+    if (byteCount <= MAX_CONVERTED_BYTES) {
+      if (objects[column].length == 0) {
+        objects[column] =
+            Arrays.copyOf(
+                objects[column], 1 + (int) (ByteRange.of(byteCount, 0) >>> parameters[column]));
+      }
+      objects[column][getEntryIndex(column, row)] = object;
+    }
+  }
+
+  private int getEntryIndex(int column, int row) {
+    return (int) (getWord(column, row) >>> parameters[column]) & Integer.MAX_VALUE;
+  }
+
+  private static int countColumns(List<Field> fields) {
+    int count = 0;
+    for (Field field : fields) {
+      count += field.kind() == Field.Kind.RECORD ? countColumns(field.children()) : 1;
+    }
+    return count;
+  }
+
+  /** Returns the number of the column after those of {@code children}. */
+  private int bindChildren(
+      List<Field> children, BatchColumn parent, int column, int rowCount, boolean prefetchesTexts) {
+    for (int index = 0; index < children.size() && column < MAX_COLUMN_COUNT; index++) {
+      Field field = children.get(index);
+      BatchColumn child = parent.getChild(index);
+      if (field.kind() != Field.Kind.RECORD) {
+        bindColumn(field, child, column++, rowCount, prefetchesTexts);
+      } else if (child.getChildCount() == field.children().size()) {
+        column = bindChildren(field.children(), child, column, rowCount, prefetchesTexts);
+      } else {
+        column += countColumns(field.children()); // The file lacks the record.
+      }
+    }
+    return column;
+  }
+
+  private void bindColumn(
+      Field field, BatchColumn source, int column, int rowCount, boolean prefetchesTexts) {
+    vector.dictionary = null;
+    if (!source.tryFillVector(field.kind(), rowCount, vector)
+        || (vector.nulls != null && !field.isOptional())) {
+      return;
+    }
+    int offset = column * COLUMN_STRIDE;
+    boundMask |= 1L << column;
+    System.arraycopy(vector.words, 0, words, offset, rowCount);
+    if (vector.nulls != null) {
+      System.arraycopy(vector.nulls, 0, nulls, offset, rowCount);
+    } else if (field.isOptional()) {
+      Arrays.fill(nulls, offset, offset + rowCount, false);
+    }
+    TextDictionary dictionary = vector.dictionary;
+    parameters[column] = dictionary == null ? vector.parameter : dictionary.indexShift;
+    if (dictionary == null) {
+      return;
+    }
+    if (vector.nulls != null) {
+      // The word of a null may be a range of an earlier dictionary.
+      for (int row = 0; row < rowCount; row++) {
+        words[offset + row] |= nulls[offset + row] ? NO_RANGE : 0;
+      }
+    }
+    if (!dictionary.equals(dictionaries[column])) {
+      entryStrings[column] = new String[0];
+      entryConstants[column] = new Object[0];
+      dictionaries[column] = dictionary;
+      dictionaryBytes[column] = dictionary.bytes;
+
+      version++;
+    }
+    if (dictionary.isObservedBy(source.getSpellings())) {
+      observedMask |= 1L << column;
+    }
+    if (dictionary.isLarge()) {
+      if (entryStrings[column].length > 0) {
+        prefetchStrings(
+            vector.words, rowCount, entryStrings[column], dictionary.indexShift, prefetchesTexts);
+      } else if (prefetchesTexts) {
+        prefetchBytes(vector.words, rowCount, dictionary.bytes);
+      }
+    }
+  }
+
+  /** The misses of this short loop overlap, whereas the job's loop would wait for each. */
+  private void prefetchBytes(long[] ranges, int count, byte[] bytes) {
+    hoistNullCheck(ranges);
+    int lastIndex = bytes.length - 1;
+    int sum = 0;
+    for (int row = 0; row < count; row++) {
+      sum += bytes[Math.min(lastIndex, ByteRange.getStart(ranges[row]))];
+      sum += bytes[Math.min(lastIndex, ByteRange.getEnd(ranges[row]) & Integer.MAX_VALUE)];
+    }
+    prefetchedSum = sum;
+  }
+
+  private void prefetchStrings(
+      long[] ranges, int count, @Nullable String[] strings, int shift, boolean loadsContent) {
+    hoistNullCheck(ranges);
+    int lastIndex = strings.length - 1;
+    int sum = 0;
+    for (int row = 0; row < count; row++) {
+      String string = strings[(int) Math.min(lastIndex, ranges[row] >>> shift)];
+      sum += loadsContent && string != null ? string.length() : string == null ? 0 : 1;
+    }
+    prefetchedSum = sum;
+  }
+}
