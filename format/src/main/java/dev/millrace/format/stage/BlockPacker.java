@@ -31,21 +31,25 @@ final class BlockPacker {
    *     offsets[2i + 2]
    */
   int tryPackRecords(byte[] content, int[] offsets, int recordCount, byte[] packed, int maxLength) {
-    if (2 * recordCount > maxLength) {
+    if (2 * recordCount >= maxLength) {
       return -1;
     }
     int lengthBits = 0;
+    int keyLengthBits = 0;
     for (int index = 0; index < recordCount; index++) {
       int length = offsets[2 * index + 2] - offsets[2 * index];
+      int keyLength = offsets[2 * index + 1] - offsets[2 * index];
       packed[index] = (byte) length;
-      packed[recordCount + index] = (byte) (offsets[2 * index + 1] - offsets[2 * index]);
+      packed[recordCount + 1 + index] = (byte) keyLength;
+      keyLengthBits |= keyLength;
       lengthBits |= length;
     }
     if (lengthBits > MAX_RECORD_BYTES) {
       return -1;
     }
+    packed[recordCount] = (byte) Math.min(1, keyLengthBits);
     groupRecords(packed, offsets, recordCount);
-    int position = 2 * recordCount;
+    int position = getColumnStart(packed, recordCount);
     for (int length = 1; length <= MAX_RECORD_BYTES; length++) {
       int start = groupEnds[length - 1];
       int end = groupEnds[length];
@@ -66,13 +70,15 @@ final class BlockPacker {
 
   /** Inverts {@link #tryPackRecords}. {@code offsets[0]} is 0. */
   void unpackRecords(byte[] packed, int recordCount, byte[] content, int[] offsets) {
+    int keyLengthMask = packed[recordCount] == 0 ? 0 : 0xFF;
+    int keyLengthStart = packed[recordCount] == 0 ? 0 : recordCount + 1;
     for (int index = 0, offset = 0; index < recordCount; index++) {
-      offsets[2 * index + 1] = offset + Byte.toUnsignedInt(packed[recordCount + index]);
+      offsets[2 * index + 1] = offset + (packed[keyLengthStart + index] & keyLengthMask);
       offset += Byte.toUnsignedInt(packed[index]);
       offsets[2 * index + 2] = offset;
     }
     groupRecords(packed, offsets, recordCount);
-    int position = 2 * recordCount;
+    int position = getColumnStart(packed, recordCount);
     for (int length = 1; length <= MAX_RECORD_BYTES; length++) {
       int start = groupEnds[length - 1];
       int end = groupEnds[length];
@@ -144,6 +150,11 @@ final class BlockPacker {
       ByteArrays.setLong(content, target, word | (ByteArrays.getLong(content, target) & keptMask));
     }
     return position;
+  }
+
+  /** The records' lengths are followed by a flag, and if that is 1 by their keys' lengths. */
+  private static int getColumnStart(byte[] packed, int recordCount) {
+    return recordCount + 1 + packed[recordCount] * recordCount;
   }
 
   private static long getWordMask(int remainingBytes) {

@@ -28,8 +28,8 @@ public final class ResultWriter implements RecordSink {
   private static final int MAX_LENGTH_BYTES = 5;
   private static final int COMPRESSION_LEVEL = 1;
 
-  /** Zstandard then codes no entropy, and only removes long repetitions. */
-  private static final int PACKED_COMPRESSION_LEVEL = -20;
+  /** Zstandard then hardly searches, and only adds its frame and checksum. */
+  private static final int PACKED_COMPRESSION_LEVEL = -1000;
 
   private final RowSink file;
   private final boolean keepsKeys;

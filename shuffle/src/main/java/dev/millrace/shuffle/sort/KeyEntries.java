@@ -29,7 +29,15 @@ final class KeyEntries {
   private int[] addresses = new int[0];
   private int count;
 
+  /** Whether an entry's index is its address, which saves a cache miss for each sorted entry. */
+  private final boolean isIndexedByAddress;
+
   KeyEntries(TaskMemory memory, int maxCount) {
+    this(memory, maxCount, false);
+  }
+
+  KeyEntries(TaskMemory memory, int maxCount, boolean isIndexedByAddress) {
+    this.isIndexedByAddress = isIndexedByAddress;
     this.arena = new PageArena(memory);
     this.maxCount = maxCount;
   }
@@ -39,7 +47,12 @@ final class KeyEntries {
   }
 
   int getAddress(int entryIndex) {
-    return addresses[entryIndex];
+    return isIndexedByAddress ? entryIndex : addresses[entryIndex];
+  }
+
+  /** Returns the index of the entry that was added as number {@code ordinal}. Indexes ascend. */
+  int getEntryIndex(int ordinal) {
+    return isIndexedByAddress ? addresses[ordinal] : ordinal;
   }
 
   static int getPayloadOffset(int address, int keyLength) {
@@ -51,14 +64,14 @@ final class KeyEntries {
   }
 
   int getSortKeyLength(int entryIndex) {
-    int address = addresses[entryIndex];
+    int address = getAddress(entryIndex);
     return getSortKeyLength(arena.getPage(address), PageArena.getOffset(address));
   }
 
   /** Returns how many bytes, at most {@code maxLength}, two sort keys share after {@code depth}. */
   int countSharedBytes(int entryIndex, int otherIndex, int depth, int maxLength) {
-    int address = addresses[entryIndex];
-    int otherAddress = addresses[otherIndex];
+    int address = getAddress(entryIndex);
+    int otherAddress = getAddress(otherIndex);
     return ByteArrays.countSharedBytes(
         arena.getPage(address),
         PageArena.getOffset(address) + SORT_KEY_OFFSET + depth,
@@ -69,10 +82,10 @@ final class KeyEntries {
 
   /** Compares two sort keys that are equal in their first {@code depth} bytes, or end before. */
   int compareKeys(int entryIndex, int otherIndex, int depth) {
-    byte[] page = arena.getPage(addresses[entryIndex]);
-    byte[] otherPage = arena.getPage(addresses[otherIndex]);
-    int offset = PageArena.getOffset(addresses[entryIndex]);
-    int otherOffset = PageArena.getOffset(addresses[otherIndex]);
+    byte[] page = arena.getPage(getAddress(entryIndex));
+    byte[] otherPage = arena.getPage(getAddress(otherIndex));
+    int offset = PageArena.getOffset(getAddress(entryIndex));
+    int otherOffset = PageArena.getOffset(getAddress(otherIndex));
     int length = getSortKeyLength(page, offset);
     int otherLength = getSortKeyLength(otherPage, otherOffset);
     int remainingLength = Math.min(length, otherLength) - depth;
@@ -120,7 +133,7 @@ final class KeyEntries {
   /** Loads at most {@link #MAX_PREFETCH_COUNT} entries into the cache. Sign bits are ignored. */
   void prefetchEntries(int[] entryIndexes, int start, int end) {
     for (int index = start; index < end; index++) {
-      prefetchAddresses[index - start] = addresses[entryIndexes[index] & Integer.MAX_VALUE];
+      prefetchAddresses[index - start] = getAddress(entryIndexes[index] & Integer.MAX_VALUE);
     }
     arena.prefetchRanges(prefetchAddresses, 0, end - start);
   }

@@ -63,7 +63,7 @@ final class KeySorter {
     if (elements.length < count) {
       elements = new long[count + count / 8];
     }
-    indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(count);
+    indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(count == 0 ? 0 : entries.getEntryIndex(count - 1));
     initializeElements(count);
     pendingRanges.clear();
     if (count > 1) {
@@ -99,7 +99,7 @@ final class KeySorter {
 
   private void initializeElements(int count) {
     for (int index = 0; index < count; index++) {
-      elements[index] = index;
+      elements[index] = entries.getEntryIndex(index);
     }
   }
 

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Allocates byte ranges from pages and names each by a non-negative int. A range never crosses a
+ * Allocates byte ranges from pages and names them by ascending non-negative ints. A range never crosses a
  * page boundary; a large one gets an array of its own.
  */
 final class PageArena {
@@ -146,6 +146,7 @@ final class PageArena {
     } else if (length <= pageBytes || !memory.tryReserveBytes(length)) {
       return NO_ADDRESS;
     }
+    remainingBytes = 0;
     try {
       return addPage(new byte[length + TaskMemory.PADDING_BYTES], false);
     } catch (OutOfMemoryError e) {
