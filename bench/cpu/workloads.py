@@ -1,6 +1,6 @@
 """The workloads of compare.py: each as a Millrace job and as SQL for the peers."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 COUNT, MONEY, TEXT, TIME = "BIGINT", "DECIMAL(38, 10)", "VARCHAR", "TIMESTAMP"
 ROLLUP_TYPES = (TEXT, TIME, COUNT, MONEY, MONEY)
@@ -66,3 +66,4 @@ WORKLOADS = {
     "python-aggregates": Workload("rollup_aggregates.py", "small", ROLLUP, ROLLUP_TYPES),
     "python-batch": Workload("rollup_batch.py", "events", ROLLUP, ROLLUP_TYPES),
 }
+WORKLOADS["inner-join"] = replace(WORKLOADS["join"], job_file="InnerJoin.java")

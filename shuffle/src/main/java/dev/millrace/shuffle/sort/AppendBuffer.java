@@ -23,7 +23,11 @@ final class AppendBuffer implements SortBuffer {
   private final KeySorter sorter;
 
   AppendBuffer(TaskMemory memory) {
-    entries = new KeyEntries(memory, (int) (memory.getBudgetBytes() / BUDGET_BYTES_PER_RECORD), /* isIndexedByAddress= */ true);
+    entries =
+        new KeyEntries(
+            memory,
+            (int) (memory.getBudgetBytes() / BUDGET_BYTES_PER_RECORD),
+            /* isIndexedByAddress= */ true);
     sorter = new KeySorter(entries);
   }
 

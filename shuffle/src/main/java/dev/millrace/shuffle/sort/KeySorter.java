@@ -63,7 +63,9 @@ final class KeySorter {
     if (elements.length < count) {
       elements = new long[count + count / 8];
     }
-    indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(count == 0 ? 0 : entries.getEntryIndex(count - 1));
+    indexBits =
+        Integer.SIZE
+            - Integer.numberOfLeadingZeros(count == 0 ? 0 : entries.getEntryIndex(count - 1));
     initializeElements(count);
     pendingRanges.clear();
     if (count > 1) {

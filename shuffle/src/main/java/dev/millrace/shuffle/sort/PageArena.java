@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Allocates byte ranges from pages and names them by ascending non-negative ints. A range never crosses a
- * page boundary; a large one gets an array of its own.
+ * Allocates byte ranges from pages and names them by ascending non-negative ints. A range never
+ * crosses a page boundary; a large one gets an array of its own.
  */
 final class PageArena {
   static final int NO_ADDRESS = -1;
