@@ -87,7 +87,8 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
     String sourceStage = stage.findSourceStage(context.getTaskIndex()).orElse(null);
     StageCode stageCode = instance.code.stageCode;
     this.inputBinding = sourceStage == null ? stageCode.bindFiles(isRightSource) : null;
-    this.results = sourceStage == null ? null : stageCode.createRows(isRightSource, sourceStage);
+    this.results =
+        sourceStage == null ? null : new ResultRows(stageCode, isRightSource, sourceStage);
     this.scanner = new LineScanner(!instance.code.mayRetainViews);
     this.sink = sink;
     JobCode code = instance.code;

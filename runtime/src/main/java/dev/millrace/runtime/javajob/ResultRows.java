@@ -14,6 +14,7 @@ import dev.millrace.format.vector.RecordFactory;
 import dev.millrace.format.vector.RowBatch;
 import dev.millrace.format.vector.RowVectors;
 import dev.millrace.runtime.codec.Codec;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Presents each block of an earlier stage's result as rows, and decodes them for the mapper. */
@@ -35,11 +36,12 @@ final class ResultRows extends RecordFactory implements RowBatch {
   private final Decoder decoder = new Decoder();
   private ResultBlock block = new ResultBlock(new byte[0], new int[1], 0, 0);
 
-  /** Creates rows of {@link KeyValue}, or of values alone if {@code keyType} is null. */
-  ResultRows(StageCode code, String stageName, @Nullable DataType keyType, DataType valueType) {
+  /** Creates the rows of the stage {@code stageName} as the mapper's input type. */
+  ResultRows(StageCode code, boolean isRightSource, String stageName) {
+    DataType type = Objects.requireNonNull(code.jobClass.getInputType(isRightSource));
     this.stageName = stageName;
-    this.keyType = keyType;
-    this.valueType = valueType;
+    keyType = type.javaClass() == KeyValue.class ? type.components().getFirst() : null;
+    valueType = keyType == null ? type : type.components().getLast();
     keyCodec = keyType == null ? null : code.getCodec(keyType, Encoding.KEY);
     valueCodec = code.getCodec(valueType, Encoding.VALUE);
   }

@@ -1,6 +1,5 @@
 package dev.millrace.runtime.javajob;
 
-import dev.millrace.api.KeyValue;
 import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.encoding.Encoding;
 import dev.millrace.format.record.StageSettings;
@@ -10,7 +9,6 @@ import dev.millrace.runtime.codec.CodecGenerator;
 import dev.millrace.runtime.codec.TypeResolver;
 import java.lang.invoke.MethodType;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * What is generated on demand, because it depends on a job's sources and on who uses its result.
  */
 final class StageCode {
-  private final JobClass jobClass;
+  final JobClass jobClass;
   private final boolean mayRetainViews;
   private final Map<Map.Entry<DataType, Encoding>, Codec> codecs = new ConcurrentHashMap<>();
   private final Map<DataType, InputBinding> fileBindings = new ConcurrentHashMap<>();
@@ -39,14 +37,6 @@ final class StageCode {
     return type == null
         ? null
         : fileBindings.computeIfAbsent(type, _ -> InputBinding.bindRecord(type, mayRetainViews));
-  }
-
-  /** Returns the rows of an earlier stage's result as the mapper's input type. */
-  ResultRows createRows(boolean isRightSource, String stageName) {
-    DataType type = Objects.requireNonNull(jobClass.getInputType(isRightSource));
-    return type.javaClass() == KeyValue.class
-        ? new ResultRows(this, stageName, type.components().getFirst(), type.components().getLast())
-        : new ResultRows(this, stageName, null, type);
   }
 
   DataType resolveResultType(StageSettings stage) {
