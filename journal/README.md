@@ -24,6 +24,7 @@
 
 | Decision | Outcome |
 |---|---|
+| [Avro and ORC](decisions/avro-and-orc.md) | Their libraries fill vectors that Parquet's columns adopt |
 | [Stable listings](decisions/rule-stable-listing.md) | Changed directories are listed again until a pass finds no change. An input that keeps changing is refused |
 | [Incomplete names](decisions/rule-input-names.md) | The name of an unfinished file is refused unless a glob spells it out |
 | [Files in snapshots](decisions/rule-snapshot-files.md) | A file in an HDFS snapshot is refused if its live file is open or longer |

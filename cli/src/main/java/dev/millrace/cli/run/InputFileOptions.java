@@ -22,7 +22,7 @@ final class InputFileOptions {
       names = "--input-format",
       paramLabel = "[NAME=]FORMAT",
       description =
-          "text, tsv, csv, json or parquet; with NAME, of one input of a pipeline. Default: by suffix and magic number.")
+          "text, tsv, csv, json, parquet, avro or orc; with NAME, of one input of a pipeline. Default: by suffix and magic number.")
   private List<String> formats = new ArrayList<>();
 
   @Option(

@@ -1,5 +1,6 @@
 package dev.millrace.format.parquet;
 
+import java.util.Arrays;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.format.vector.BatchColumn;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ final class GroupColumn extends BatchColumn {
   private final Shape shape;
   private final List<BatchColumn> children;
   private final LeafReader reader;
-  private final SchemaNode node;
+  final SchemaNode node;
   private boolean hasNulls;
   private boolean[] nulls = {};
   private int[] elementStarts = {};
@@ -37,6 +38,18 @@ final class GroupColumn extends BatchColumn {
     this.children = children;
     this.node = node;
     this.reader = reader;
+  }
+
+  boolean isRecord() {
+    return shape == Shape.RECORD;
+  }
+
+  /** Takes a batch that another format has decoded, in place of {@link #indexBatch}. */
+  void adoptValues(ValueVector vector) {
+    nulls = vector.nulls;
+    hasNulls = vector.hasNulls;
+    elementStarts = new int[isRecord() ? 0 : vector.count + 1];
+    Arrays.setAll(elementStarts, index -> index == 0 ? 0 : (int) vector.values[index - 1]);
   }
 
   /** Called after the leaf has read a batch. */

@@ -134,6 +134,15 @@ final class LeafReader {
     }
   }
 
+  /** Takes a batch that another format has decoded, in place of {@link #readRows}. */
+  void adoptValues(long[] newValues, byte[] newBytes, boolean @Nullable [] newNulls, int count) {
+    values = newValues;
+    bytes = newBytes;
+    hasNulls = newNulls != null;
+    nulls = newNulls != null ? newNulls : nulls;
+    isValidUtf8 = pages.checksUtf8 && PageSequence.areValidUtf8(bytes, values, count);
+  }
+
   private int readFlatRows(int rowCount) {
     int valueCount = rowCount;
     entryCount = 0;

@@ -37,9 +37,13 @@ final class ParquetFile {
   final NullDirectory nullDirectory;
 
   ParquetFile(InputFile input, PinnedFile content) throws IOException {
+    this(input, content, Footer.readMetadata(content, input.length()));
+  }
+
+  ParquetFile(InputFile input, PinnedFile content, FileMetaData metadata) {
     this.input = input;
     this.content = content;
-    metadata = Footer.readMetadata(content, input.length());
+    this.metadata = metadata;
     schema = SchemaNode.parseSchema(metadata.getSchema());
     calendar = WriterCalendar.fromMetadata(metadata);
     nullDirectory = NullDirectory.forParquet(metadata.getCreated_by());

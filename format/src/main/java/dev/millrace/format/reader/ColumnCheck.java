@@ -142,11 +142,11 @@ public final class ColumnCheck {
       InputFilter filter,
       boolean readsRows) {
     try (var input = new SplitInput(storage, new InputSplit(List.of()), settings)) {
-      boolean isParquet = InputFormat.resolveFormat(storage, file, settings) == InputFormat.PARQUET;
-      var range = new InputSplit.Range(file, 0, isParquet ? 1 : file.length());
+      boolean isBinary = InputFormat.resolveFormat(storage, file, settings).isBinary();
+      var range = new InputSplit.Range(file, 0, isBinary ? 1 : file.length());
       try (RangeSource<RowBatch> source = input.openRange(range, projection, filter)) {
         for (int count = 0;
-            count < (readsRows || isParquet ? MAX_PROBED_BATCH_COUNT : 0);
+            count < (readsRows || isBinary ? MAX_PROBED_BATCH_COUNT : 0);
             count++) {
           if (source.readNext() == null) {
             return true;

@@ -1,5 +1,7 @@
 package dev.millrace.format.reader;
 
+import java.util.Map;
+import java.util.regex.Pattern;
 import dev.millrace.format.record.InputOption;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.format.record.Syntax;
@@ -24,9 +26,15 @@ public enum InputFormat {
   TSV(Syntax.DELIMITED, ".tsv", ".tab"),
   CSV(Syntax.CSV, ".csv"),
   JSON(Syntax.JSON, ".json", ".jsonl", ".ndjson"),
-  PARQUET(null, ".parquet", ".parq", ".pq");
+  PARQUET(null, ".parquet", ".parq", ".pq"),
+  AVRO(null, ".avro"),
+  ORC(null, ".orc");
 
-  private static final byte[] PARQUET_MAGIC = {'P', 'A', 'R', '1'};
+  private static final int PREFIX_BYTES = 68;
+
+  /** Printable magic numbers count only with binary data after them: "ORCL" may start a text. */
+  private static final Map<InputFormat, Pattern> SIGNATURES =
+      Map.of(PARQUET, Pattern.compile("PAR1\\x15"), AVRO, Pattern.compile("Obj\\x01"), ORC, Pattern.compile("(?s)ORC.{0,64}[\\x00\\x08]"));
 
   @SuppressWarnings("ImmutableEnumChecker") // The result of List.of.
   private final List<String> suffixes;
@@ -41,6 +49,11 @@ public enum InputFormat {
   /** Returns the format that the job declares for all of its files. */
   public static Optional<InputFormat> fromSettings(JobSettings settings) {
     return InputOption.FORMAT.findValue(settings).map(InputFormat::valueOf);
+  }
+
+  /** Returns whether a file has a schema and no lines. */
+  public boolean isBinary() {
+    return this == PARQUET || this == AVRO || this == ORC;
   }
 
   public JobSettings addToSettings(JobSettings settings) {
@@ -69,7 +82,7 @@ public enum InputFormat {
     if (recordOffset >= file.length()) {
       return 0;
     }
-    if (resolveFormat(storage, file, settings) == PARQUET) {
+    if (resolveFormat(storage, file, settings).isBinary()) {
       return recordOffset;
     }
     return settings.getEncoding().equals(StandardCharsets.UTF_8)
@@ -92,14 +105,10 @@ public enum InputFormat {
     if (format.isPresent()) {
       return format.get();
     }
-    var prefixRange = new FileRange(0, Math.min(file.length(), PARQUET_MAGIC.length + 1));
+    var prefixRange = new FileRange(0, Math.min(file.length(), PREFIX_BYTES));
     try (InputStream input = storage.openPinnedFile(file).openRanges(List.of(prefixRange))) {
-      // In Parquet, a control character follows: the first field of a Thrift structure.
-      byte[] prefix = input.readAllBytes();
-      boolean isParquet =
-          Arrays.mismatch(prefix, PARQUET_MAGIC) == PARQUET_MAGIC.length
-              && prefix[PARQUET_MAGIC.length] == 0x15;
-      return isParquet ? PARQUET : TEXT;
+      String prefix = new String(input.readAllBytes(), StandardCharsets.ISO_8859_1);
+      return SIGNATURES.entrySet().stream().filter(entry -> entry.getValue().matcher(prefix).lookingAt()).map(Map.Entry::getKey).findAny().orElse(TEXT);
     }
   }
 }

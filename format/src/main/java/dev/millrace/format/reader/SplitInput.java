@@ -1,5 +1,8 @@
 package dev.millrace.format.reader;
 
+import dev.millrace.format.orc.OrcSource;
+import dev.millrace.format.parquet.VectorReader;
+import dev.millrace.format.avro.AvroSource;
 import dev.millrace.format.filter.InputFilter;
 import dev.millrace.format.parquet.ParquetReader;
 import dev.millrace.format.range.RangeSequence;
@@ -103,7 +106,7 @@ public final class SplitInput implements InputSource, AutoCloseable {
     RangeSequence<RowBatch> sequence = batches;
     if (sequence == null) {
       var filter = new InputFilter(parsePredicate(settings), projection.fields(), settings, tally);
-      split.ranges().forEach(range -> checkNotEmptyParquet(range.file()));
+      split.ranges().forEach(range -> checkNotEmptyBinary(range.file()));
       sequence =
           new RangeSequence<>(
               storage,
@@ -159,13 +162,13 @@ public final class SplitInput implements InputSource, AutoCloseable {
     }
   }
 
-  /** An empty text file has no records, but an empty Parquet file has lost them. */
-  private void checkNotEmptyParquet(InputFile file) {
-    if (file.length() == 0
-        && InputFormat.findNamedFormat(file, settings).orElse(null) == InputFormat.PARQUET) {
+  /** An empty text file has no records, but an empty binary file has lost them. */
+  private void checkNotEmptyBinary(InputFile file) {
+    InputFormat format = InputFormat.findNamedFormat(file, settings).orElse(InputFormat.TEXT);
+    if (file.length() == 0 && format.isBinary()) {
       throw new TaskFailure(
           TaskFailure.Kind.INVALID_JOB,
-          "Cannot read " + file.path() + ": the Parquet file is truncated: it is empty");
+          "Cannot read " + file.path() + ": the " + (format == InputFormat.PARQUET ? "Parquet" : format) + " file is truncated: it is empty");
     }
   }
 
@@ -209,6 +212,14 @@ public final class SplitInput implements InputSource, AutoCloseable {
     InputFormat format = InputFormat.resolveFormat(storage, range.file(), settings);
     if (format == InputFormat.PARQUET) {
       return ParquetReader.open(storage, range, projection, filter);
+    }
+    if (format == InputFormat.AVRO) {
+      var source = new AvroSource(storage.openPinnedFile(range.file()), range);
+      return new VectorReader(range, "Avro", source, projection, filter);
+    }
+    if (format == InputFormat.ORC) {
+      var source = new OrcSource(storage.openPinnedFile(range.file()), range);
+      return new VectorReader(range, "ORC", source, projection, filter);
     }
     var options =
         new TextOptions(format.syntax, projection.fields(), filter.getFields(), false, settings);

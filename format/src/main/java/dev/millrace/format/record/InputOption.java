@@ -115,7 +115,7 @@ public enum InputOption {
 
   private String parseValue(String value) {
     return switch (this) {
-      case FORMAT -> parseKeyword(value, "text", "tsv", "csv", "json", "parquet");
+      case FORMAT -> parseKeyword(value, "text", "tsv", "csv", "json", "parquet", "avro", "orc");
       case QUOTING -> parseKeyword(value, "double", "backslash", "none");
       case REPEATED_HEADER -> parseKeyword(value, "skip", "keep");
       case DECIMAL_SEPARATOR -> parseKeyword(value, "point", "comma");

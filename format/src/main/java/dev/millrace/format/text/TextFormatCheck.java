@@ -17,6 +17,7 @@ final class TextFormatCheck {
 
   private static final String BINARY_DATA = "it is binary data, not lines of text";
   private static final String EXPORT = "; export it as TSV, CSV or JSON lines";
+  private static final String DECLARE = ", which has no lines; name its columns in an input record";
   private static final String RECOMPRESS =
       "; the supported compressions are gzip, zstd, bzip2, snappy, lz4 and deflate";
 
@@ -27,9 +28,9 @@ final class TextFormatCheck {
               "\\x1f\\x8b|\\x28\\xb5\\x2f\\xfd", "it is compressed twice; decompress it once"),
           new Signature(
               "PAR1[\\x00-\\x08\\x15]",
-              "it is a Parquet file, which has no lines; name its columns in an input record"),
-          new Signature("ORC.{0,64}[\\x00\\x08]", "it is an ORC file" + EXPORT),
-          new Signature("Obj\\x01.{0,512}avro\\.", "it is an Avro file" + EXPORT),
+              "it is a Parquet file" + DECLARE),
+          new Signature("ORC.{0,64}[\\x00\\x08]", "it is an ORC file" + DECLARE),
+          new Signature("Obj\\x01.{0,512}avro\\.", "it is an Avro file" + DECLARE),
           new Signature("SEQ[\\x04-\\x06]", "it is a Hadoop SequenceFile" + EXPORT),
           new Signature("ARROW1\\x00", "it is an Arrow file" + EXPORT),
           new Signature("SQLite format 3\\x00", "it is an SQLite database" + EXPORT),

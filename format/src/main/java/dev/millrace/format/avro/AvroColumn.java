@@ -1,0 +1,154 @@
+package dev.millrace.format.avro;
+
+import java.io.IOException;
+import java.util.Objects;
+import org.apache.parquet.format.ConvertedType;
+import java.util.stream.Stream;
+import dev.millrace.format.parquet.ValueVector;
+import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+import org.apache.avro.Schema;
+import org.apache.avro.LogicalTypes;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.io.Decoder;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.TimeUnit;
+import org.apache.parquet.format.TimestampType;
+import org.apache.parquet.format.NanoSeconds;
+import org.apache.parquet.format.NullType;
+import org.apache.parquet.format.UUIDType;
+
+/** One value of a writer's schema, which it decodes into its vector or skips. */
+final class AvroColumn {
+  private static final int MAX_DEPTH = 32;
+
+  final ValueVector vector;
+
+  private final Schema declared;
+
+  /** The declared schema, or the other branch of a union with null. */
+  private final Schema schema;
+
+  private final Schema.Type type;
+  private final boolean isUnion;
+  private final int branchIndex;
+  private final int branchCount;
+  private final AvroColumn[] children;
+  private final byte[][] symbols;
+
+  /** {@code ancestors} are the schemas around this one, which a recursive type repeats. */
+  AvroColumn(String name, Schema declared, List<Schema> ancestors) {
+    this.declared = declared;
+    List<Schema> branches = declared.isUnion() ? declared.getTypes() : List.of(declared);
+    List<Schema> values = branches.stream().filter(branch -> !branch.isNullable()).toList();
+    schema = values.size() == 1 ? values.getFirst() : declared;
+    type = schema.getType();
+    isUnion = declared.isUnion();
+    branchIndex = branches.indexOf(schema);
+    branchCount = branches.size();
+    symbols = type == Schema.Type.ENUM ? schema.getEnumSymbols().stream().map(symbol -> symbol.getBytes(UTF_8)).toArray(byte[][]::new) : new byte[0][];
+    boolean isRecursive = ancestors.size() > MAX_DEPTH || ancestors.contains(schema);
+    children = isRecursive ? new AvroColumn[0] : createChildren(Stream.concat(ancestors.stream(), Stream.of(schema)).toList());
+    vector = isRecursive ? ValueVector.createUnsupported(name, schema.getName() + ", which is recursive or too deep") : createVector(name);
+  }
+
+  void readValue(Decoder input) throws IOException {
+    if (!vector.isNeeded()) {
+      GenericDatumReader.skip(declared, input);
+      return;
+    }
+    int index = isUnion ? Objects.checkIndex(input.readIndex(), branchCount) : branchIndex;
+    if (index != branchIndex) {
+      vector.addNull();
+      return;
+    }
+    switch (type) {
+      case BOOLEAN -> vector.addBits(input.readBoolean() ? 1 : 0);
+      case INT -> vector.addBits(input.readInt());
+      case LONG -> vector.addBits(input.readLong());
+      case FLOAT -> vector.addBits(Float.floatToRawIntBits(input.readFloat()));
+      case DOUBLE -> vector.addBits(Double.doubleToRawLongBits(input.readDouble()));
+      case STRING, BYTES -> readBytes(input, input.readInt());
+      case FIXED -> readBytes(input, schema.getFixedSize());
+      case ENUM -> {
+        byte[] symbol = symbols[input.readEnum()];
+        vector.addBytes(symbol, 0, symbol.length);
+      }
+      case RECORD -> readChildren(vector, input);
+      case ARRAY, MAP -> {
+        // Both are encoded as counted blocks, whose size follows a negative count.
+        for (long count = input.readArrayStart(); count > 0; count = input.arrayNext()) {
+          for (long remaining = count; remaining > 0; remaining--) {
+            readChildren(vector.children.getFirst(), input);
+          }
+        }
+        vector.endList();
+      }
+      case NULL, UNION -> vector.addNull(); // No needed column is such a union.
+    }
+  }
+
+  private void readChildren(ValueVector record, Decoder input) throws IOException {
+    record.addBits(0);
+    for (AvroColumn child : children) {
+      child.readValue(input);
+    }
+  }
+
+  private void readBytes(Decoder input, int length) throws IOException {
+    if (length < 0 || (length > 1 << 20 && length > ((BinaryDecoder) input).inputStream().available())) {
+      throw new IOException("a value of " + length + " bytes does not fit in its block");
+    }
+    int start = vector.reserveBytes(length);
+    input.readFixed(vector.getBytes(), start, length);
+  }
+
+  private AvroColumn[] createChildren(List<Schema> ancestors) {
+    return switch (type) {
+      case RECORD -> schema.getFields().stream().map(field -> new AvroColumn(field.name(), field.schema(), ancestors)).toArray(AvroColumn[]::new);
+      case ARRAY -> new AvroColumn[] {new AvroColumn("element", schema.getElementType(), ancestors)};
+      case MAP -> new AvroColumn[] {new AvroColumn("key", Schema.create(Schema.Type.STRING), ancestors), new AvroColumn("value", schema.getValueType(), ancestors)};
+      default -> new AvroColumn[0];
+    };
+  }
+
+  private ValueVector createVector(String name) {
+    List<ValueVector> parts = Stream.of(children).map(child -> child.vector).toList();
+    String logicalType = requireNonNullElse(schema.getProp("logicalType"), "").replaceFirst("^local-", "");
+    String description = (type.getName() + " " + logicalType).strip();
+    return switch (type == Schema.Type.STRING ? "string" : description) {
+      case "record" -> ValueVector.createRecord(name, parts);
+      case "array", "map" -> ValueVector.createList(name, parts);
+      case "boolean" -> ValueVector.createLeaf(name, Type.BOOLEAN, null);
+      case "int", "long" -> ValueVector.createLeaf(name, Type.INT64, null);
+      case "float" -> ValueVector.createLeaf(name, Type.FLOAT, null);
+      case "double" -> ValueVector.createLeaf(name, Type.DOUBLE, null);
+      case "string", "enum" -> ValueVector.createLeaf(name, Type.BYTE_ARRAY, ConvertedType.UTF8);
+      case "bytes", "fixed" -> ValueVector.createLeaf(name, Type.BYTE_ARRAY, null);
+      case "int date" -> ValueVector.createLeaf(name, Type.INT32, ConvertedType.DATE);
+      case "int time-millis" -> ValueVector.createLeaf(name, Type.INT32, ConvertedType.TIME_MILLIS);
+      case "long time-micros" -> ValueVector.createLeaf(name, Type.INT64, ConvertedType.TIME_MICROS);
+      case "long timestamp-millis" -> ValueVector.createLeaf(name, Type.INT64, ConvertedType.TIMESTAMP_MILLIS);
+      case "long timestamp-micros" -> ValueVector.createLeaf(name, Type.INT64, ConvertedType.TIMESTAMP_MICROS);
+      case "long timestamp-nanos" -> createLeaf(name, Type.INT64, LogicalType.TIMESTAMP(new TimestampType(true, TimeUnit.NANOS(new NanoSeconds()))));
+      case "fixed uuid" -> createLeaf(name, Type.FIXED_LEN_BYTE_ARRAY, LogicalType.UUID(new UUIDType()));
+      case "null" -> createLeaf(name, Type.BYTE_ARRAY, LogicalType.UNKNOWN(new NullType()));
+      // The library has no logical type for a decimal whose precision or scale is invalid.
+      case String _ when schema.getLogicalType() instanceof LogicalTypes.Decimal decimal -> {
+        ValueVector leaf = ValueVector.createLeaf(name, Type.BYTE_ARRAY, ConvertedType.DECIMAL);
+        leaf.element.setScale(decimal.getScale());
+        yield leaf;
+      }
+      default -> ValueVector.createUnsupported(name, description);
+    };
+  }
+
+  private ValueVector createLeaf(String name, Type physicalType, LogicalType logicalType) {
+    ValueVector leaf = ValueVector.createLeaf(name, physicalType, null);
+    leaf.element.setLogicalType(logicalType).setType_length(type == Schema.Type.FIXED ? schema.getFixedSize() : 0);
+    return leaf;
+  }
+}

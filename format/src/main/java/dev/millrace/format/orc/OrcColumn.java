@@ -1,0 +1,134 @@
+package dev.millrace.format.orc;
+
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import org.apache.parquet.format.ConvertedType;
+import java.util.Arrays;
+import dev.millrace.format.parquet.ValueVector;
+import java.util.List;
+import static java.util.Objects.requireNonNullElse;
+import org.apache.hadoop.hive.ql.exec.vector.ColumnVector;
+import org.apache.hadoop.hive.ql.exec.vector.BytesColumnVector;
+import org.apache.hadoop.hive.ql.exec.vector.DecimalColumnVector;
+import org.apache.hadoop.hive.ql.exec.vector.DoubleColumnVector;
+import org.apache.hadoop.hive.ql.exec.vector.ListColumnVector;
+import org.apache.hadoop.hive.ql.exec.vector.LongColumnVector;
+import org.apache.hadoop.hive.ql.exec.vector.MapColumnVector;
+import org.apache.hadoop.hive.ql.exec.vector.MultiValuedColumnVector;
+import org.apache.hadoop.hive.ql.exec.vector.StructColumnVector;
+import org.apache.hadoop.hive.ql.exec.vector.TimestampColumnVector;
+import org.apache.orc.TypeDescription;
+import org.apache.parquet.format.Type;
+
+/** A column of an ORC file, whose values it copies from the library's vectors to its own. */
+final class OrcColumn {
+  /** The largest precision that the library decodes as a long. */
+  private static final int MAX_LONG_PRECISION = TypeDescription.MAX_DECIMAL64_PRECISION;
+
+  final ValueVector vector;
+
+  private final TypeDescription type;
+  private final boolean isFromJava;
+  private final List<OrcColumn> children = new ArrayList<>();
+
+  OrcColumn(String name, TypeDescription type, boolean isFromJava) {
+    this.isFromJava = isFromJava;
+    this.type = type;
+    List<String> names =
+        switch (type.getCategory()) {
+          case STRUCT -> type.getFieldNames();
+          case LIST -> List.of("element");
+          case MAP -> List.of("key", "value");
+          default -> List.of();
+        };
+    for (String childName : names) {
+      children.add(new OrcColumn(childName, type.getChildren().get(children.size()), isFromJava));
+    }
+    vector = createVector(name);
+  }
+
+  /** Marks the columns that the library must decode, by their IDs. */
+  void markIncluded(boolean[] included) {
+    included[type.getId()] = vector.isNeeded();
+    children.forEach(child -> child.markIncluded(included));
+    if (vector.isNeeded() && type.getCategory() == TypeDescription.Category.MAP) {
+      Arrays.fill(included, type.getId(), type.getMaximumId() + 1, true); // The library needs both.
+    }
+  }
+
+  void copyValues(ColumnVector source, int start, int count) {
+    for (int row = start; vector.isNeeded() && row < start + count; row++) {
+      int index = source.isRepeating ? 0 : row;
+      if (!source.noNulls && source.isNull[index]) {
+        vector.addNull();
+      } else {
+        copyValue(source, index);
+      }
+    }
+  }
+
+  void copyFields(ColumnVector[] fields, ValueVector record, int start, int count) {
+    for (int row = 0; row < count; row++) {
+      record.addBits(0);
+    }
+    for (int index = 0; index < fields.length; index++) {
+      children.get(index).copyValues(fields[index], start, count);
+    }
+  }
+
+  private void copyValue(ColumnVector source, int index) {
+    if (source instanceof LongColumnVector longs) {
+      vector.addBits(longs.vector[index]);
+    } else if (source instanceof BytesColumnVector strings) {
+      int length = strings.length[index];
+      vector.addBytes(length == 0 ? vector.getBytes() : strings.vector[index], length == 0 ? 0 : strings.start[index], length);
+    } else if (source instanceof TimestampColumnVector times) {
+      if (times.time[index] < 0 && times.nanos[index] != 0 && !isFromJava) {
+        throw new IllegalArgumentException("column " + vector.element.getName() + " has a fraction of a second before 1970, which ORC's writers encode differently");
+      }
+      vector.addTimestamp(Math.floorDiv(times.time[index], 1_000), times.nanos[index]);
+    } else if (source instanceof DoubleColumnVector doubles) {
+      double value = doubles.vector[index];
+      vector.addBits(type.getCategory() == TypeDescription.Category.FLOAT ? Float.floatToRawIntBits((float) value) : Double.doubleToRawLongBits(value));
+    } else if (source instanceof DecimalColumnVector decimals) {
+      byte[] unscaled = decimals.vector[index].getHiveDecimal().bigDecimalValue().setScale(type.getScale(), RoundingMode.UNNECESSARY).unscaledValue().toByteArray();
+      vector.addBytes(unscaled, 0, unscaled.length);
+    } else if (source instanceof StructColumnVector struct) {
+      copyFields(struct.fields, vector, index, 1);
+    } else {
+      var lists = (MultiValuedColumnVector) source;
+      ColumnVector[] parts = lists instanceof MapColumnVector maps ? new ColumnVector[] {maps.keys, maps.values} : new ColumnVector[] {((ListColumnVector) lists).child};
+      copyFields(parts, vector.children.getFirst(), (int) lists.offsets[index], (int) lists.lengths[index]);
+      vector.endList();
+    }
+  }
+
+  private ValueVector createVector(String name) {
+    List<ValueVector> parts = children.stream().map(child -> child.vector).toList();
+    // Spark stores timestamps without a zone, and intervals, as integers with this attribute.
+    String sparkType = requireNonNullElse(type.getAttributeValue("spark.sql.catalyst.type"), "");
+    return switch (type.getCategory()) {
+      case STRUCT -> ValueVector.createRecord(name, parts);
+      case LIST, MAP -> ValueVector.createList(name, parts);
+      case BOOLEAN -> ValueVector.createLeaf(name, Type.BOOLEAN, null);
+      case BYTE, SHORT, INT, LONG ->
+          switch (sparkType) {
+            case "", "tinyint", "smallint", "int", "bigint" -> ValueVector.createLeaf(name, Type.INT64, null);
+            case "timestamp_ntz" -> ValueVector.createLeaf(name, Type.INT64, ConvertedType.TIMESTAMP_MICROS);
+            default -> ValueVector.createUnsupported(name, sparkType);
+          };
+      case FLOAT -> ValueVector.createLeaf(name, Type.FLOAT, null);
+      case DOUBLE -> ValueVector.createLeaf(name, Type.DOUBLE, null);
+      case STRING, CHAR, VARCHAR -> ValueVector.createLeaf(name, Type.BYTE_ARRAY, ConvertedType.UTF8);
+      case BINARY -> ValueVector.createLeaf(name, Type.BYTE_ARRAY, null);
+      case DATE -> ValueVector.createLeaf(name, Type.INT32, ConvertedType.DATE);
+      case TIMESTAMP, TIMESTAMP_INSTANT -> ValueVector.createLeaf(name, Type.INT96, null);
+      case DECIMAL -> {
+        ValueVector leaf = ValueVector.createLeaf(name, type.getPrecision() <= MAX_LONG_PRECISION ? Type.INT64 : Type.BYTE_ARRAY, ConvertedType.DECIMAL);
+        leaf.element.setScale(type.getScale());
+        yield leaf;
+      }
+      default -> ValueVector.createUnsupported(name, type.toString());
+    };
+  }
+}

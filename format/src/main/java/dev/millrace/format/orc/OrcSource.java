@@ -1,0 +1,153 @@
+package dev.millrace.format.orc;
+
+import java.util.Map;
+import java.io.IOException;
+import dev.millrace.storage.PinnedFile;
+import dev.millrace.storage.FileRange;
+import java.io.EOFException;
+import org.jspecify.annotations.Nullable;
+import dev.millrace.table.manifest.InputSplit;
+import dev.millrace.format.parquet.ValueVector;
+import java.io.InputStream;
+import java.util.List;
+import dev.millrace.format.parquet.VectorReader;
+import static java.util.Objects.requireNonNull;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FSInputStream;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hive.ql.exec.vector.VectorizedRowBatch;
+import org.apache.orc.OrcFile;
+import org.apache.orc.OrcProto;
+import org.apache.orc.Reader;
+import org.apache.orc.RecordReader;
+import org.apache.orc.StripeInformation;
+import org.apache.orc.TypeDescription;
+import org.apache.orc.impl.SchemaEvolution;
+import org.apache.orc.util.StreamWrapperFileSystem;
+
+/** Decodes the stripes that start in one range of a file. */
+public final class OrcSource implements VectorReader.Source {
+  private final PinnedFile file;
+  private final InputSplit.Range range;
+  private @Nullable Reader reader;
+  private @Nullable OrcColumn root;
+  private @Nullable RecordReader rows;
+  private @Nullable VectorizedRowBatch batch;
+  private long stripeOffset;
+
+  public OrcSource(PinnedFile file, InputSplit.Range range) {
+    this.file = file;
+    this.range = range;
+  }
+
+  @Override
+  public ValueVector openFile() throws IOException {
+    var configuration = new Configuration(/* loadDefaults= */ false);
+    var path = new Path("/input");
+    long length = range.file().length();
+    var storage = new StreamWrapperFileSystem(new FSDataInputStream(new Input()), path, length, configuration);
+    reader = OrcFile.createReader(path, OrcFile.readerOptions(configuration).filesystem(storage).maxLength(length).useUTCTimestamp(true).convertToProlepticGregorian(true));
+    TypeDescription schema = reader.getSchema();
+    if (schema.getCategory() != TypeDescription.Category.STRUCT || SchemaEvolution.checkAcidSchema(schema)) {
+      throw new IOException("it holds no plain rows, but the events of Hive ACID or single values; export the table");
+    }
+    if (reader.getEncryptionVariants().length > 0) {
+      throw new IOException("it has encrypted columns");
+    }
+    if (hasRows()) {
+      StripeInformation last = reader.getStripes().getLast();
+      OrcProto.PostScript tail = reader.getFileTail().getPostscript();
+      long tailBytes = tail.getStripeStatisticsLength() + tail.getMetadataLength() + tail.getFooterLength() + reader.getFileTail().getPostscriptLength() + 1;
+      if (last.getOffset() + last.getLength() + tailBytes != length) {
+        throw new IOException("its stripes do not end at its footer, as in concatenated files");
+      }
+    }
+    root = new OrcColumn("", schema, reader.getFileTail().getFooter().getWriter() == 0);
+    return root.vector;
+  }
+
+  @Override
+  public boolean hasRows() {
+    return !requireNonNull(reader).getStripes().isEmpty();
+  }
+
+  /** A file that names no calendar may have either. */
+  @Override
+  public Map<String, String> getMetadata() {
+    return Map.of("writer.date.proleptic", "" + requireNonNull(reader).writerUsedProlepticGregorian());
+  }
+
+  @Override
+  public void readRows() throws IOException {
+    Reader stripes = requireNonNull(reader);
+    OrcColumn columns = requireNonNull(root);
+    if (rows == null || batch == null) {
+      var included = new boolean[stripes.getSchema().getMaximumId() + 1];
+      columns.markIncluded(included);
+      rows = stripes.rows(stripes.options().range(range.offset(), range.length()).include(included));
+      batch = stripes.getSchema().createRowBatch(TypeDescription.RowBatchVersion.USE_DECIMAL64, VectorReader.BATCH_ROW_COUNT);
+    }
+    long remainingRows = rows.getRowNumber();
+    for (StripeInformation stripe : stripes.getStripes()) {
+      stripeOffset = remainingRows >= 0 ? stripe.getOffset() : stripeOffset;
+      remainingRows -= stripe.getNumberOfRows();
+    }
+    if (rows.nextBatch(batch)) {
+      columns.copyFields(batch.cols, columns.vector, 0, batch.size);
+    }
+  }
+
+  @Override
+  public long getOffset() {
+    return stripeOffset;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (Reader _ = reader; RecordReader _ = rows) {
+      rows = null;
+    }
+  }
+
+  /** Makes one request of storage for each read, which the library has merged already. */
+  private final class Input extends FSInputStream {
+    private long position;
+
+    @Override
+    public int read(long start, byte[] target, int offset, int count) throws IOException {
+      if (start < 0 || count > range.file().length() - start) {
+        throw new EOFException("it refers to bytes beyond its end");
+      }
+      try (InputStream stream = file.openRanges(count == 0 ? List.of() : List.of(new FileRange(start, count)))) {
+        return stream.readNBytes(target, offset, count);
+      }
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int count) throws IOException {
+      position += count;
+      return read(position - count, target, offset, count);
+    }
+
+    @Override
+    public int read() throws IOException {
+      return Byte.toUnsignedInt(readNBytes(1)[0]);
+    }
+
+    @Override
+    public void seek(long target) {
+      position = target;
+    }
+
+    @Override
+    public long getPos() {
+      return position;
+    }
+
+    @Override
+    public boolean seekToNewSource(long target) {
+      return false;
+    }
+  }
+}

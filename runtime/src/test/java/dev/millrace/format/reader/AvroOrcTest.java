@@ -1,0 +1,164 @@
+package dev.millrace.format.reader;
+
+import dev.millrace.format.vector.RowVectors;
+import java.util.Arrays;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Optional;
+import dev.millrace.format.encoding.DataType;
+import java.util.List;
+import dev.millrace.runtime.codec.TypeResolver;
+import dev.millrace.format.vector.Projection;
+import dev.millrace.api.Text;
+import dev.millrace.format.record.JobSettings;
+import java.nio.ByteBuffer;
+import dev.millrace.table.manifest.InputSplit;
+import java.nio.file.Path;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import org.junit.jupiter.api.io.TempDir;
+import dev.millrace.storage.routing.RoutingStorage;
+import java.io.InputStream;
+import dev.millrace.format.vector.RecordFactory;
+import java.time.Instant;
+import java.io.ByteArrayOutputStream;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+import dev.millrace.runtime.codec.RecordFactoryGenerator;
+import dev.millrace.format.vector.RowBatch;
+import dev.millrace.storage.FileSystem;
+import java.util.stream.LongStream;
+import dev.millrace.storage.StoragePath;
+import java.util.ArrayList;
+import dev.millrace.storage.InputFile;
+import java.util.Map;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
+import org.apache.avro.file.CodecFactory;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads files that Spark and pyarrow wrote, and compares them with the formulas of their rows. */
+class AvroOrcTest {
+  record Geo(String city) {}
+
+  record Count(String key, long value) {}
+
+  record Row(long id, Optional<Text> name, boolean isEven, double ratio, BigDecimal price, BigDecimal total, LocalDate day, Instant time, Instant localTime,
+      Optional<List<Optional<Long>>> tags, Optional<Geo> geo, List<Count> counts) {}
+
+  record Id(long id) {}
+
+  record Span(long span) {}
+
+  record Early(Instant early) {}
+
+  private static final FileSystem STORAGE = new RoutingStorage();
+
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"spark.avro", "spark.orc", "pyarrow.orc"})
+  void readsEachRowOnceInSplitsOfAnySize(String name) throws IOException {
+    List<Row> expected = LongStream.range(0, 2500).mapToObj(AvroOrcTest::buildRow).toList();
+    Path file = Files.write(directory.resolve("000000_0"), readFixture(name));
+
+    for (int splitBytes : new int[] {1 << 20, 2_003}) {
+      assertThat(readRows(file, Row.class, splitBytes, "")).isEqualTo(expected);
+    }
+    assertThat(readRows(file, Id.class, 1 << 20, "name = 'é1' AND price < 0 AND geo.city <> '11' AND time > '1970-01-01'"))
+        .containsExactly(new Id(1), new Id(16), new Id(26), new Id(31));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"spark.avro", "spark.orc"})
+  void aTruncatedOrConcatenatedFileFailsByName(String name) throws IOException {
+    byte[] whole = readFixture(name);
+    for (int length : new int[] {0, 3, 100, whole.length / 2, whole.length - 17, whole.length - 1, 2 * whole.length}) {
+      byte[] content = Arrays.copyOf(whole, length);
+      System.arraycopy(whole, 0, content, Math.min(length, whole.length), Math.max(0, length - whole.length));
+      Path file = Files.write(directory.resolve(name), content);
+
+      assertThatThrownBy(() -> readRows(file, Id.class, 5_000, "")).as("%d bytes", length).hasMessageContainingAll(name, "truncated");
+    }
+  }
+
+  @Test
+  void anUnknownTypeFailsOnlyAJobThatReadsIt() throws IOException {
+    Path orc = Files.write(directory.resolve("a.orc"), readFixture("spark.orc"));
+    assertThatThrownBy(() -> readRows(orc, Span.class, 1 << 20, "")).hasMessageContaining("span has the unsupported ORC type interval");
+
+    Files.write(orc, readFixture("pyarrow.orc"));
+    assertThatThrownBy(() -> readRows(orc, Early.class, 1 << 20, "")).hasMessageContaining("before 1970");
+
+    Path avro = directory.resolve("a.avro");
+    Schema schema = new Schema.Parser().parse("""
+        {"type": "record", "name": "Node", "fields": [{"name": "next", "type": ["null", "Node"]},
+         {"name": "span", "type": ["int", "string"]}, {"name": "id", "type": ["long", "null"]}]}""");
+    try (var writer = new DataFileWriter<>(new GenericDatumWriter<>(schema))) {
+      writer.setCodec(CodecFactory.deflateCodec(1)).create(schema, avro.toFile());
+      writer.appendEncoded(ByteBuffer.wrap(new byte[] {2, 0, 0, 2, 2, 2, 2, 'x', 0, 14}));
+    }
+    assertThat(readRows(avro, Id.class, 1 << 20, "")).containsExactly(new Id(7));
+    assertThatThrownBy(() -> readRows(avro, Span.class, 1 << 20, "")).hasMessageContaining("span has the unsupported Avro type union");
+  }
+
+  /** The library takes a block without rows for the end. */
+  @Test
+  void readsTheRowsAfterAnEmptyAvroBlock() throws IOException {
+    Schema schema = SchemaBuilder.record("Id").fields().requiredLong("id").endRecord();
+    var content = new ByteArrayOutputStream();
+    byte[] marker = "0123456789abcdef".getBytes(UTF_8);
+    new DataFileWriter<>(new GenericDatumWriter<>(schema)).create(schema, content, marker).close();
+    for (byte[] block : new byte[][] {{2, 2, 2}, {0, 0}, {2, 2, 4}, {0, 0}}) {
+      content.write(block);
+      content.write(marker);
+    }
+    Path file = Files.write(directory.resolve("a.avro"), content.toByteArray());
+
+    for (int splitBytes : new int[] {1, 1 << 20}) {
+      assertThat(readRows(file, Id.class, splitBytes, "")).containsExactly(new Id(1), new Id(2));
+    }
+  }
+
+  private static Row buildRow(long id) {
+    List<Optional<Long>> tags = List.of(Optional.of(id), Optional.empty(), Optional.of(7L));
+    return new Row(id, Optional.of(Text.of("é" + id % 5)).filter(_ -> id % 3 != 0), id % 2 == 0, id / 4.0,
+        BigDecimal.valueOf(25 * id - 900, 2), BigDecimal.TEN.pow(21).add(BigDecimal.valueOf(500 * id, 3)), LocalDate.ofEpochDay(id - 2),
+        Instant.ofEpochSecond(-1, id * 1_500_001_000), Instant.ofEpochSecond(id),
+        Optional.of(tags.subList(0, (int) id % 4)).filter(_ -> id % 4 != 3), Optional.of(new Geo("" + id)).filter(_ -> id % 5 != 0), List.of(new Count("k", id)));
+  }
+
+  private static byte[] readFixture(String name) throws IOException {
+    try (InputStream input = AvroOrcTest.class.getResourceAsStream(name)) {
+      return input.readAllBytes();
+    }
+  }
+
+  private static <T> List<T> readRows(Path path, Class<T> type, int splitBytes, String predicate) throws IOException {
+    InputFile file = InputFile.fromStatus(STORAGE.getStatus(StoragePath.of(path)));
+    DataType dataType = TypeResolver.resolveClass(type, "input");
+    RecordFactory factory = RecordFactoryGenerator.generateFactory(dataType);
+    var projection = new Projection(RecordFactoryGenerator.describeField(dataType).children(), true);
+    var settings = new JobSettings(predicate.isEmpty() ? Map.of() : Map.of("input.where", predicate));
+    var vectors = new RowVectors(projection.fields());
+    List<T> rows = new ArrayList<>();
+    for (long offset = 0; offset == 0 || offset < file.length(); offset += splitBytes) {
+      var range = new InputSplit.Range(file, offset, Math.min(splitBytes, file.length() - offset));
+      try (var input = new SplitInput(STORAGE, new InputSplit(List.of(range)), settings)) {
+        for (RowBatch batch; (batch = input.readBatch(projection)) != null; ) {
+          vectors.bindBatch(batch, true);
+          for (int index = 0; index < batch.getSelectedCount(); index++) {
+            int row = batch.getSelectedRows() == null ? index : batch.getSelectedRows()[index];
+            rows.add(type.cast(factory.createObject(batch.getRecordColumn(), row, vectors)));
+          }
+        }
+      }
+    }
+    return rows;
+  }
+}
