@@ -11,9 +11,10 @@ import java.lang.annotation.Target;
  * component has {@code @Sum}, {@link Min} or {@link Max}, all must. The engine then folds values
  * wherever it can, and {@code reduce} receives one value for each key.
  *
- * <p>The component is an {@code int}, a {@code long} or a {@code BigDecimal}. Sums are exact: only
- * a final total outside the range of its type fails the job, and a decimal sum has the largest
- * scale of its addends. Floating-point sums depend on their order, and are refused.
+ * <p>The component is an {@code int}, a {@code long} or a {@code BigDecimal}, or an {@code
+ * Optional} of one, whose sum is empty if every addend is. Sums are exact: only a final total
+ * outside the range of its type fails the job, and a decimal sum has the largest scale of its
+ * addends. Floating-point sums depend on their order, and are refused.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

@@ -1,24 +1,25 @@
 package dev.millrace.format.avro;
 
-import java.io.IOException;
-import java.util.Objects;
-import org.apache.parquet.format.ConvertedType;
-import java.util.stream.Stream;
-import dev.millrace.format.parquet.ValueVector;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
-import org.apache.avro.Schema;
+
+import dev.millrace.format.parquet.ValueVector;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.avro.LogicalTypes;
-import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.Decoder;
-import org.apache.parquet.format.Type;
+import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.LogicalType;
-import org.apache.parquet.format.TimeUnit;
-import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.NanoSeconds;
 import org.apache.parquet.format.NullType;
+import org.apache.parquet.format.TimeUnit;
+import org.apache.parquet.format.TimestampType;
+import org.apache.parquet.format.Type;
 import org.apache.parquet.format.UUIDType;
 
 /** One value of a writer's schema, which it decodes into its vector or skips. */
@@ -49,10 +50,22 @@ final class AvroColumn {
     isUnion = declared.isUnion();
     branchIndex = branches.indexOf(schema);
     branchCount = branches.size();
-    symbols = type == Schema.Type.ENUM ? schema.getEnumSymbols().stream().map(symbol -> symbol.getBytes(UTF_8)).toArray(byte[][]::new) : new byte[0][];
+    symbols =
+        type == Schema.Type.ENUM
+            ? schema.getEnumSymbols().stream()
+                .map(symbol -> symbol.getBytes(UTF_8))
+                .toArray(byte[][]::new)
+            : new byte[0][];
     boolean isRecursive = ancestors.size() > MAX_DEPTH || ancestors.contains(schema);
-    children = isRecursive ? new AvroColumn[0] : createChildren(Stream.concat(ancestors.stream(), Stream.of(schema)).toList());
-    vector = isRecursive ? ValueVector.createUnsupported(name, schema.getName() + ", which is recursive or too deep") : createVector(name);
+    children =
+        isRecursive
+            ? new AvroColumn[0]
+            : createChildren(Stream.concat(ancestors.stream(), Stream.of(schema)).toList());
+    vector =
+        isRecursive
+            ? ValueVector.createUnsupported(
+                name, schema.getName() + ", which is recursive or too deep")
+            : createVector(name);
   }
 
   void readValue(Decoder input) throws IOException {
@@ -99,7 +112,8 @@ final class AvroColumn {
   }
 
   private void readBytes(Decoder input, int length) throws IOException {
-    if (length < 0 || (length > 1 << 20 && length > ((BinaryDecoder) input).inputStream().available())) {
+    if (length < 0
+        || (length > 1 << 20 && length > ((BinaryDecoder) input).inputStream().available())) {
       throw new IOException("a value of " + length + " bytes does not fit in its block");
     }
     int start = vector.reserveBytes(length);
@@ -108,16 +122,25 @@ final class AvroColumn {
 
   private AvroColumn[] createChildren(List<Schema> ancestors) {
     return switch (type) {
-      case RECORD -> schema.getFields().stream().map(field -> new AvroColumn(field.name(), field.schema(), ancestors)).toArray(AvroColumn[]::new);
-      case ARRAY -> new AvroColumn[] {new AvroColumn("element", schema.getElementType(), ancestors)};
-      case MAP -> new AvroColumn[] {new AvroColumn("key", Schema.create(Schema.Type.STRING), ancestors), new AvroColumn("value", schema.getValueType(), ancestors)};
+      case RECORD ->
+          schema.getFields().stream()
+              .map(field -> new AvroColumn(field.name(), field.schema(), ancestors))
+              .toArray(AvroColumn[]::new);
+      case ARRAY ->
+          new AvroColumn[] {new AvroColumn("element", schema.getElementType(), ancestors)};
+      case MAP ->
+          new AvroColumn[] {
+            new AvroColumn("key", Schema.create(Schema.Type.STRING), ancestors),
+            new AvroColumn("value", schema.getValueType(), ancestors)
+          };
       default -> new AvroColumn[0];
     };
   }
 
   private ValueVector createVector(String name) {
     List<ValueVector> parts = Stream.of(children).map(child -> child.vector).toList();
-    String logicalType = requireNonNullElse(schema.getProp("logicalType"), "").replaceFirst("^local-", "");
+    String logicalType =
+        requireNonNullElse(schema.getProp("logicalType"), "").replaceFirst("^local-", "");
     String description = (type.getName() + " " + logicalType).strip();
     return switch (type == Schema.Type.STRING ? "string" : description) {
       case "record" -> ValueVector.createRecord(name, parts);
@@ -130,11 +153,19 @@ final class AvroColumn {
       case "bytes", "fixed" -> ValueVector.createLeaf(name, Type.BYTE_ARRAY, null);
       case "int date" -> ValueVector.createLeaf(name, Type.INT32, ConvertedType.DATE);
       case "int time-millis" -> ValueVector.createLeaf(name, Type.INT32, ConvertedType.TIME_MILLIS);
-      case "long time-micros" -> ValueVector.createLeaf(name, Type.INT64, ConvertedType.TIME_MICROS);
-      case "long timestamp-millis" -> ValueVector.createLeaf(name, Type.INT64, ConvertedType.TIMESTAMP_MILLIS);
-      case "long timestamp-micros" -> ValueVector.createLeaf(name, Type.INT64, ConvertedType.TIMESTAMP_MICROS);
-      case "long timestamp-nanos" -> createLeaf(name, Type.INT64, LogicalType.TIMESTAMP(new TimestampType(true, TimeUnit.NANOS(new NanoSeconds()))));
-      case "fixed uuid" -> createLeaf(name, Type.FIXED_LEN_BYTE_ARRAY, LogicalType.UUID(new UUIDType()));
+      case "long time-micros" ->
+          ValueVector.createLeaf(name, Type.INT64, ConvertedType.TIME_MICROS);
+      case "long timestamp-millis" ->
+          ValueVector.createLeaf(name, Type.INT64, ConvertedType.TIMESTAMP_MILLIS);
+      case "long timestamp-micros" ->
+          ValueVector.createLeaf(name, Type.INT64, ConvertedType.TIMESTAMP_MICROS);
+      case "long timestamp-nanos" ->
+          createLeaf(
+              name,
+              Type.INT64,
+              LogicalType.TIMESTAMP(new TimestampType(true, TimeUnit.NANOS(new NanoSeconds()))));
+      case "fixed uuid" ->
+          createLeaf(name, Type.FIXED_LEN_BYTE_ARRAY, LogicalType.UUID(new UUIDType()));
       case "null" -> createLeaf(name, Type.BYTE_ARRAY, LogicalType.UNKNOWN(new NullType()));
       // The library has no logical type for a decimal whose precision or scale is invalid.
       case String _ when schema.getLogicalType() instanceof LogicalTypes.Decimal decimal -> {
@@ -148,7 +179,9 @@ final class AvroColumn {
 
   private ValueVector createLeaf(String name, Type physicalType, LogicalType logicalType) {
     ValueVector leaf = ValueVector.createLeaf(name, physicalType, null);
-    leaf.element.setLogicalType(logicalType).setType_length(type == Schema.Type.FIXED ? schema.getFixedSize() : 0);
+    leaf.element
+        .setLogicalType(logicalType)
+        .setType_length(type == Schema.Type.FIXED ? schema.getFixedSize() : 0);
     return leaf;
   }
 }

@@ -1,17 +1,17 @@
 package dev.millrace.format.avro;
 
-import java.util.Map;
-import java.io.IOException;
-import dev.millrace.storage.PinnedFile;
-import dev.millrace.storage.FileRange;
-import org.jspecify.annotations.Nullable;
-import dev.millrace.format.parquet.ValueVector;
-import dev.millrace.table.manifest.InputSplit;
-import dev.millrace.format.parquet.VectorReader;
-import java.io.InputStream;
-import java.util.List;
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
+
+import dev.millrace.format.parquet.ValueVector;
+import dev.millrace.format.parquet.VectorReader;
+import dev.millrace.storage.FileRange;
+import dev.millrace.storage.PinnedFile;
+import dev.millrace.table.manifest.InputSplit;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileReader;
@@ -19,7 +19,7 @@ import org.apache.avro.file.SeekableInput;
 import org.apache.avro.io.DatumReader;
 import org.apache.avro.io.Decoder;
 import org.apache.avro.io.DecoderFactory;
-import org.apache.avro.io.BinaryDecoder;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes the blocks that follow the sync markers which start in one range of a file. */
 public final class AvroSource implements VectorReader.Source {
@@ -53,7 +53,8 @@ public final class AvroSource implements VectorReader.Source {
       throw new IOException("its values are not records, but " + reader.getSchema().getType());
     }
     for (String key : reader.getMetaKeys()) {
-      metadata.put(key.replace("writer.proleptic", "writer.date.proleptic"), reader.getMetaString(key));
+      metadata.put(
+          key.replace("writer.proleptic", "writer.date.proleptic"), reader.getMetaString(key));
     }
     hasBlocks = reader.previousSync() < range.file().length();
     return requireNonNull(rows.root).vector;
@@ -79,7 +80,8 @@ public final class AvroSource implements VectorReader.Source {
     blockOffset = blocks.previousSync();
     int rowCount = 0;
     // hasNext comes first, because it also checks that the previous block was read to its end.
-    while (rowCount < VectorReader.BATCH_ROW_COUNT && (rowCount == 0 || blocks.previousSync() - blockOffset < SPAN_BYTES)) {
+    while (rowCount < VectorReader.BATCH_ROW_COUNT
+        && (rowCount == 0 || blocks.previousSync() - blockOffset < SPAN_BYTES)) {
       boolean hasRow = blocks.hasNext();
       if (blocks.pastSync(end)) {
         return;
@@ -100,7 +102,10 @@ public final class AvroSource implements VectorReader.Source {
     Decoder header = DecoderFactory.get().directBinaryDecoder(input, null);
     long rowCount = header.readLong();
     long byteCount = header.readLong();
-    if (rowCount != 0 || byteCount < 0 || byteCount > MAX_EMPTY_BLOCK_BYTES || input.tell() + byteCount + DataFileConstants.SYNC_SIZE > input.length()) {
+    if (rowCount != 0
+        || byteCount < 0
+        || byteCount > MAX_EMPTY_BLOCK_BYTES
+        || input.tell() + byteCount + DataFileConstants.SYNC_SIZE > input.length()) {
       throw new IOException("the block at offset " + start + " is incomplete");
     }
     blocks.sync(start);
@@ -166,10 +171,15 @@ public final class AvroSource implements VectorReader.Source {
       }
       if (position == streamEnd) {
         stream.close();
-        streamEnd = Math.min(length(), Math.max(position, position >= range.offset() ? end : 0) + Math.max(count, SPAN_BYTES));
+        streamEnd =
+            Math.min(
+                length(),
+                Math.max(position, position >= range.offset() ? end : 0)
+                    + Math.max(count, SPAN_BYTES));
         stream = file.openRanges(List.of(new FileRange(position, streamEnd - position)));
       }
-      int readCount = stream.readNBytes(target, offset, (int) Math.min(count, streamEnd - position));
+      int readCount =
+          stream.readNBytes(target, offset, (int) Math.min(count, streamEnd - position));
       position += readCount;
       return readCount;
     }

@@ -53,7 +53,7 @@ public final class InputFilter {
     this.settings = settings;
     this.tally = tally;
     operands = predicate.streamLeaves().map(this::createOperand).distinct().toList();
-    fields = operands.stream().map(InputFilter::createField).toList();
+    fields = operands.stream().map(operand -> addAliases(createField(operand), jobFields)).toList();
   }
 
   /** Returns a filter without a job's columns, whose counts nobody reads. */
@@ -246,6 +246,25 @@ public final class InputFilter {
       field = field.children().get(names.indexOf(match.get()));
     }
     return field.kind();
+  }
+
+  /** A predicate reads a column of the job under all of its names, as the job does. */
+  private static Field addAliases(Field field, List<Field> candidates) {
+    List<String> names = candidates.stream().map(Field::name).toList();
+    return ColumnPath.findMatch(field.name(), names)
+        .map(name -> candidates.get(names.indexOf(name)))
+        .map(
+            own ->
+                new Field(
+                    field.name(),
+                    field.kind(),
+                    field.nullability(),
+                    field.children().stream()
+                        .map(child -> addAliases(child, own.children()))
+                        .toList(),
+                    List.of(),
+                    own.aliases()))
+        .orElse(field);
   }
 
   private static Field createField(Operand operand) {

@@ -1,14 +1,14 @@
 package dev.millrace.format.orc;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.millrace.format.parquet.ValueVector;
 import java.math.RoundingMode;
 import java.util.ArrayList;
-import org.apache.parquet.format.ConvertedType;
 import java.util.Arrays;
-import dev.millrace.format.parquet.ValueVector;
 import java.util.List;
-import static java.util.Objects.requireNonNullElse;
-import org.apache.hadoop.hive.ql.exec.vector.ColumnVector;
 import org.apache.hadoop.hive.ql.exec.vector.BytesColumnVector;
+import org.apache.hadoop.hive.ql.exec.vector.ColumnVector;
 import org.apache.hadoop.hive.ql.exec.vector.DecimalColumnVector;
 import org.apache.hadoop.hive.ql.exec.vector.DoubleColumnVector;
 import org.apache.hadoop.hive.ql.exec.vector.ListColumnVector;
@@ -18,6 +18,7 @@ import org.apache.hadoop.hive.ql.exec.vector.MultiValuedColumnVector;
 import org.apache.hadoop.hive.ql.exec.vector.StructColumnVector;
 import org.apache.hadoop.hive.ql.exec.vector.TimestampColumnVector;
 import org.apache.orc.TypeDescription;
+import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.Type;
 
 /** A column of an ORC file, whose values it copies from the library's vectors to its own. */
@@ -81,24 +82,47 @@ final class OrcColumn {
       vector.addBits(longs.vector[index]);
     } else if (source instanceof BytesColumnVector strings) {
       int length = strings.length[index];
-      vector.addBytes(length == 0 ? vector.getBytes() : strings.vector[index], length == 0 ? 0 : strings.start[index], length);
+      vector.addBytes(
+          length == 0 ? vector.getBytes() : strings.vector[index],
+          length == 0 ? 0 : strings.start[index],
+          length);
     } else if (source instanceof TimestampColumnVector times) {
       if (times.time[index] < 0 && times.nanos[index] != 0 && !isFromJava) {
-        throw new IllegalArgumentException("column " + vector.element.getName() + " has a fraction of a second before 1970, which ORC's writers encode differently");
+        throw new IllegalArgumentException(
+            "column "
+                + vector.element.getName()
+                + " has a fraction of a second before 1970, which ORC's writers encode differently");
       }
       vector.addTimestamp(Math.floorDiv(times.time[index], 1_000), times.nanos[index]);
     } else if (source instanceof DoubleColumnVector doubles) {
       double value = doubles.vector[index];
-      vector.addBits(type.getCategory() == TypeDescription.Category.FLOAT ? Float.floatToRawIntBits((float) value) : Double.doubleToRawLongBits(value));
+      vector.addBits(
+          type.getCategory() == TypeDescription.Category.FLOAT
+              ? Float.floatToRawIntBits((float) value)
+              : Double.doubleToRawLongBits(value));
     } else if (source instanceof DecimalColumnVector decimals) {
-      byte[] unscaled = decimals.vector[index].getHiveDecimal().bigDecimalValue().setScale(type.getScale(), RoundingMode.UNNECESSARY).unscaledValue().toByteArray();
+      byte[] unscaled =
+          decimals
+              .vector[index]
+              .getHiveDecimal()
+              .bigDecimalValue()
+              .setScale(type.getScale(), RoundingMode.UNNECESSARY)
+              .unscaledValue()
+              .toByteArray();
       vector.addBytes(unscaled, 0, unscaled.length);
     } else if (source instanceof StructColumnVector struct) {
       copyFields(struct.fields, vector, index, 1);
     } else {
       var lists = (MultiValuedColumnVector) source;
-      ColumnVector[] parts = lists instanceof MapColumnVector maps ? new ColumnVector[] {maps.keys, maps.values} : new ColumnVector[] {((ListColumnVector) lists).child};
-      copyFields(parts, vector.children.getFirst(), (int) lists.offsets[index], (int) lists.lengths[index]);
+      ColumnVector[] parts =
+          lists instanceof MapColumnVector maps
+              ? new ColumnVector[] {maps.keys, maps.values}
+              : new ColumnVector[] {((ListColumnVector) lists).child};
+      copyFields(
+          parts,
+          vector.children.getFirst(),
+          (int) lists.offsets[index],
+          (int) lists.lengths[index]);
       vector.endList();
     }
   }
@@ -113,18 +137,25 @@ final class OrcColumn {
       case BOOLEAN -> ValueVector.createLeaf(name, Type.BOOLEAN, null);
       case BYTE, SHORT, INT, LONG ->
           switch (sparkType) {
-            case "", "tinyint", "smallint", "int", "bigint" -> ValueVector.createLeaf(name, Type.INT64, null);
-            case "timestamp_ntz" -> ValueVector.createLeaf(name, Type.INT64, ConvertedType.TIMESTAMP_MICROS);
+            case "", "tinyint", "smallint", "int", "bigint" ->
+                ValueVector.createLeaf(name, Type.INT64, null);
+            case "timestamp_ntz" ->
+                ValueVector.createLeaf(name, Type.INT64, ConvertedType.TIMESTAMP_MICROS);
             default -> ValueVector.createUnsupported(name, sparkType);
           };
       case FLOAT -> ValueVector.createLeaf(name, Type.FLOAT, null);
       case DOUBLE -> ValueVector.createLeaf(name, Type.DOUBLE, null);
-      case STRING, CHAR, VARCHAR -> ValueVector.createLeaf(name, Type.BYTE_ARRAY, ConvertedType.UTF8);
+      case STRING, CHAR, VARCHAR ->
+          ValueVector.createLeaf(name, Type.BYTE_ARRAY, ConvertedType.UTF8);
       case BINARY -> ValueVector.createLeaf(name, Type.BYTE_ARRAY, null);
       case DATE -> ValueVector.createLeaf(name, Type.INT32, ConvertedType.DATE);
       case TIMESTAMP, TIMESTAMP_INSTANT -> ValueVector.createLeaf(name, Type.INT96, null);
       case DECIMAL -> {
-        ValueVector leaf = ValueVector.createLeaf(name, type.getPrecision() <= MAX_LONG_PRECISION ? Type.INT64 : Type.BYTE_ARRAY, ConvertedType.DECIMAL);
+        ValueVector leaf =
+            ValueVector.createLeaf(
+                name,
+                type.getPrecision() <= MAX_LONG_PRECISION ? Type.INT64 : Type.BYTE_ARRAY,
+                ConvertedType.DECIMAL);
         leaf.element.setScale(type.getScale());
         yield leaf;
       }

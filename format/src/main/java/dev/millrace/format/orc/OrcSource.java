@@ -1,17 +1,17 @@
 package dev.millrace.format.orc;
 
-import java.util.Map;
-import java.io.IOException;
-import dev.millrace.storage.PinnedFile;
-import dev.millrace.storage.FileRange;
-import java.io.EOFException;
-import org.jspecify.annotations.Nullable;
-import dev.millrace.table.manifest.InputSplit;
+import static java.util.Objects.requireNonNull;
+
 import dev.millrace.format.parquet.ValueVector;
+import dev.millrace.format.parquet.VectorReader;
+import dev.millrace.storage.FileRange;
+import dev.millrace.storage.PinnedFile;
+import dev.millrace.table.manifest.InputSplit;
+import java.io.EOFException;
+import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
-import dev.millrace.format.parquet.VectorReader;
-import static java.util.Objects.requireNonNull;
+import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSInputStream;
@@ -25,6 +25,7 @@ import org.apache.orc.StripeInformation;
 import org.apache.orc.TypeDescription;
 import org.apache.orc.impl.SchemaEvolution;
 import org.apache.orc.util.StreamWrapperFileSystem;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes the stripes that start in one range of a file. */
 public final class OrcSource implements VectorReader.Source {
@@ -46,11 +47,22 @@ public final class OrcSource implements VectorReader.Source {
     var configuration = new Configuration(/* loadDefaults= */ false);
     var path = new Path("/input");
     long length = range.file().length();
-    var storage = new StreamWrapperFileSystem(new FSDataInputStream(new Input()), path, length, configuration);
-    reader = OrcFile.createReader(path, OrcFile.readerOptions(configuration).filesystem(storage).maxLength(length).useUTCTimestamp(true).convertToProlepticGregorian(true));
+    var storage =
+        new StreamWrapperFileSystem(
+            new FSDataInputStream(new Input()), path, length, configuration);
+    reader =
+        OrcFile.createReader(
+            path,
+            OrcFile.readerOptions(configuration)
+                .filesystem(storage)
+                .maxLength(length)
+                .useUTCTimestamp(true)
+                .convertToProlepticGregorian(true));
     TypeDescription schema = reader.getSchema();
-    if (schema.getCategory() != TypeDescription.Category.STRUCT || SchemaEvolution.checkAcidSchema(schema)) {
-      throw new IOException("it holds no plain rows, but the events of Hive ACID or single values; export the table");
+    if (schema.getCategory() != TypeDescription.Category.STRUCT
+        || SchemaEvolution.checkAcidSchema(schema)) {
+      throw new IOException(
+          "it holds no plain rows, but the events of Hive ACID or single values; export the table");
     }
     if (reader.getEncryptionVariants().length > 0) {
       throw new IOException("it has encrypted columns");
@@ -58,7 +70,12 @@ public final class OrcSource implements VectorReader.Source {
     if (hasRows()) {
       StripeInformation last = reader.getStripes().getLast();
       OrcProto.PostScript tail = reader.getFileTail().getPostscript();
-      long tailBytes = tail.getStripeStatisticsLength() + tail.getMetadataLength() + tail.getFooterLength() + reader.getFileTail().getPostscriptLength() + 1;
+      long tailBytes =
+          tail.getStripeStatisticsLength()
+              + tail.getMetadataLength()
+              + tail.getFooterLength()
+              + reader.getFileTail().getPostscriptLength()
+              + 1;
       if (last.getOffset() + last.getLength() + tailBytes != length) {
         throw new IOException("its stripes do not end at its footer, as in concatenated files");
       }
@@ -75,7 +92,8 @@ public final class OrcSource implements VectorReader.Source {
   /** A file that names no calendar may have either. */
   @Override
   public Map<String, String> getMetadata() {
-    return Map.of("writer.date.proleptic", "" + requireNonNull(reader).writerUsedProlepticGregorian());
+    return Map.of(
+        "writer.date.proleptic", "" + requireNonNull(reader).writerUsedProlepticGregorian());
   }
 
   @Override
@@ -85,8 +103,13 @@ public final class OrcSource implements VectorReader.Source {
     if (rows == null || batch == null) {
       var included = new boolean[stripes.getSchema().getMaximumId() + 1];
       columns.markIncluded(included);
-      rows = stripes.rows(stripes.options().range(range.offset(), range.length()).include(included));
-      batch = stripes.getSchema().createRowBatch(TypeDescription.RowBatchVersion.USE_DECIMAL64, VectorReader.BATCH_ROW_COUNT);
+      rows =
+          stripes.rows(stripes.options().range(range.offset(), range.length()).include(included));
+      batch =
+          stripes
+              .getSchema()
+              .createRowBatch(
+                  TypeDescription.RowBatchVersion.USE_DECIMAL64, VectorReader.BATCH_ROW_COUNT);
     }
     long remainingRows = rows.getRowNumber();
     for (StripeInformation stripe : stripes.getStripes()) {
@@ -105,7 +128,8 @@ public final class OrcSource implements VectorReader.Source {
 
   @Override
   public void close() throws IOException {
-    try (Reader _ = reader; RecordReader _ = rows) {
+    try (Reader _ = reader;
+        RecordReader _ = rows) {
       rows = null;
     }
   }
@@ -119,7 +143,8 @@ public final class OrcSource implements VectorReader.Source {
       if (start < 0 || count > range.file().length() - start) {
         throw new EOFException("it refers to bytes beyond its end");
       }
-      try (InputStream stream = file.openRanges(count == 0 ? List.of() : List.of(new FileRange(start, count)))) {
+      try (InputStream stream =
+          file.openRanges(count == 0 ? List.of() : List.of(new FileRange(start, count)))) {
         return stream.readNBytes(target, offset, count);
       }
     }

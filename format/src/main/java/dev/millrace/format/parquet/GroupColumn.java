@@ -1,9 +1,9 @@
 package dev.millrace.format.parquet;
 
-import java.util.Arrays;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.format.vector.BatchColumn;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,17 +1,18 @@
 package dev.millrace.format.parquet;
 
+import dev.millrace.api.internal.ByteRange;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import org.apache.parquet.format.ConvertedType;
 import java.time.LocalDate;
-import org.apache.parquet.format.SchemaElement;
-import dev.millrace.api.internal.ByteRange;
-import org.jspecify.annotations.Nullable;
-import org.apache.parquet.format.FieldRepetitionType;
+import java.time.temporal.JulianFields;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
-import java.time.temporal.JulianFields;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A column of another format, described by Parquet's types, and its values in the current batch. A
  * record's children have one value for each of its own. A list has one child, the record of an
@@ -40,7 +41,10 @@ public final class ValueVector {
   private int byteCount;
 
   private ValueVector(String name, List<ValueVector> children) {
-    element = new SchemaElement(name).setRepetition_type(FieldRepetitionType.OPTIONAL).setNum_children(children.size());
+    element =
+        new SchemaElement(name)
+            .setRepetition_type(FieldRepetitionType.OPTIONAL)
+            .setNum_children(children.size());
     this.children = children;
   }
 
@@ -58,7 +62,9 @@ public final class ValueVector {
   }
 
   public static ValueVector createRecord(String name, List<ValueVector> fields) {
-    return fields.isEmpty() ? createUnsupported(name, "record without fields") : new ValueVector(name, fields);
+    return fields.isEmpty()
+        ? createUnsupported(name, "record without fields")
+        : new ValueVector(name, fields);
   }
 
   /** Returns a list of one part, or a map of two. */
@@ -105,7 +111,8 @@ public final class ValueVector {
     int start = byteCount;
     byteCount = Math.addExact(start, length);
     if (bytes.length - ChunkReader.PADDING_BYTES < byteCount) {
-      bytes = Arrays.copyOf(bytes, Math.addExact(byteCount, byteCount / 2 + ChunkReader.PADDING_BYTES));
+      bytes =
+          Arrays.copyOf(bytes, Math.addExact(byteCount, byteCount / 2 + ChunkReader.PADDING_BYTES));
     }
     addBits(ByteRange.of(start, byteCount));
     return start;
@@ -126,7 +133,9 @@ public final class ValueVector {
     ByteBuffer.wrap(bytes)
         .order(ByteOrder.LITTLE_ENDIAN)
         .putLong(start, Math.floorMod(epochSecond, SECONDS_PER_DAY) * 1_000_000_000 + nanos)
-        .putInt(start + Long.BYTES, Math.toIntExact(Math.floorDiv(epochSecond, SECONDS_PER_DAY) + JULIAN_EPOCH_DAY));
+        .putInt(
+            start + Long.BYTES,
+            Math.toIntExact(Math.floorDiv(epochSecond, SECONDS_PER_DAY) + JULIAN_EPOCH_DAY));
   }
 
   void clear(boolean reusesBytes) {

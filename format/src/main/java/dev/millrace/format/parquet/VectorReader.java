@@ -1,30 +1,30 @@
 package dev.millrace.format.parquet;
 
-import java.util.ArrayList;
-import java.io.IOException;
-import dev.millrace.format.vector.Projection;
-import org.apache.parquet.format.FileMetaData;
-import dev.millrace.format.filter.RowMask;
-import org.jspecify.annotations.Nullable;
-import dev.millrace.table.manifest.InputSplit;
-import dev.millrace.format.range.RangeSource;
-import java.io.InputStream;
-import org.apache.parquet.format.RowGroup;
-import dev.millrace.format.vector.SchemaException;
-import dev.millrace.storage.StorageException;
-import java.util.HashMap;
-import dev.millrace.format.record.FilterCount;
-import java.util.Map;
-import dev.millrace.format.filter.InputFilter;
-import java.util.List;
-import dev.millrace.format.vector.RowBatch;
-import java.io.Closeable;
-import dev.millrace.format.vector.BatchColumn;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
-import org.apache.parquet.format.KeyValue;
-import java.util.stream.Stream;
+
 import dev.millrace.format.filter.Condition;
+import dev.millrace.format.filter.InputFilter;
+import dev.millrace.format.filter.RowMask;
+import dev.millrace.format.range.RangeSource;
+import dev.millrace.format.record.FilterCount;
+import dev.millrace.format.vector.BatchColumn;
+import dev.millrace.format.vector.Projection;
+import dev.millrace.format.vector.RowBatch;
+import dev.millrace.format.vector.SchemaException;
+import dev.millrace.storage.StorageException;
+import dev.millrace.table.manifest.InputSplit;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.RowGroup;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Presents the {@link ValueVector}s that another format's library fills as Parquet's columns, so
@@ -65,7 +65,13 @@ public final class VectorReader implements RangeSource<RowBatch> {
   private long processedBytes;
 
   /** Takes {@code source}, and closes it if it fails. */
-  public VectorReader(InputSplit.Range range, String formatName, Source source, Projection projection, InputFilter filter) throws IOException {
+  public VectorReader(
+      InputSplit.Range range,
+      String formatName,
+      Source source,
+      Projection projection,
+      InputFilter filter)
+      throws IOException {
     this.range = range;
     this.formatName = formatName;
     this.source = source;
@@ -106,10 +112,15 @@ public final class VectorReader implements RangeSource<RowBatch> {
     }
     for (ColumnBinder binder : binders) {
       for (LeafReader reader : binder.getReaders()) {
-ValueVector leaf = requireNonNull(vectors.get(reader.leaf));
-reader.adoptValues(leaf.values, leaf.bytes, leaf.hasNulls ? leaf.nulls : null, leaf.count);
-}
-      binder.getGroups().forEach(group -> group.adoptValues(requireNonNull((group.isRecord() ? vectors : parents).get(group.node))));
+        ValueVector leaf = requireNonNull(vectors.get(reader.leaf));
+        reader.adoptValues(leaf.values, leaf.bytes, leaf.hasNulls ? leaf.nulls : null, leaf.count);
+      }
+      binder
+          .getGroups()
+          .forEach(
+              group ->
+                  group.adoptValues(
+                      requireNonNull((group.isRecord() ? vectors : parents).get(group.node))));
     }
     RowMask mask = null;
     if (condition != null) {
@@ -118,7 +129,11 @@ reader.adoptValues(leaf.values, leaf.bytes, leaf.hasNulls ? leaf.nulls : null, l
       filter.addCount(FilterCount.FILTERED_ROWS, root.count - mask.getRows().cardinality());
     }
     processedBytes = Math.clamp(source.getOffset() - range.offset(), 0, range.length());
-    batch.setRows(new ParquetFile.Group(new RowGroup(), 0, rowIndex, source.getOffset()), 0, root.count, mask);
+    batch.setRows(
+        new ParquetFile.Group(new RowGroup(), 0, rowIndex, source.getOffset()),
+        0,
+        root.count,
+        mask);
     return batch;
   }
 
@@ -133,9 +148,15 @@ reader.adoptValues(leaf.values, leaf.bytes, leaf.hasNulls ? leaf.nulls : null, l
   }
 
   private ParquetFile describeFile() throws IOException {
-    var metadata = new FileMetaData().setCreated_by(formatName).setRow_groups(List.of(new RowGroup().setNum_rows(source.hasRows() ? 1 : 0)));
+    var metadata =
+        new FileMetaData()
+            .setCreated_by(formatName)
+            .setRow_groups(List.of(new RowGroup().setNum_rows(source.hasRows() ? 1 : 0)));
     addElements(root, metadata);
-    source.getMetadata().forEach((key, value) -> metadata.addToKey_value_metadata(new KeyValue(key).setValue(value)));
+    source
+        .getMetadata()
+        .forEach(
+            (key, value) -> metadata.addToKey_value_metadata(new KeyValue(key).setValue(value)));
     return new ParquetFile(range.file(), _ -> InputStream.nullInputStream(), metadata);
   }
 
@@ -145,9 +166,16 @@ reader.adoptValues(leaf.values, leaf.bytes, leaf.hasNulls ? leaf.nulls : null, l
   }
 
   private void markNeeded(SchemaNode node, ValueVector vector) throws SchemaException {
-    vector.isNeeded = node.path.isEmpty() || binders.stream().flatMap(binder -> binder.getReaders().stream()).anyMatch(reader -> reader.leaf.equals(node));
+    vector.isNeeded =
+        node.path.isEmpty()
+            || binders.stream()
+                .flatMap(binder -> binder.getReaders().stream())
+                .anyMatch(reader -> reader.leaf.equals(node));
     if (vector.isNeeded && vector.unsupportedType != null && !node.path.isEmpty()) {
-      throw new SchemaException(range.file().path().toString(), "its column %s has the unsupported %s type %s".formatted(node.path, formatName, vector.unsupportedType));
+      throw new SchemaException(
+          range.file().path().toString(),
+          "its column %s has the unsupported %s type %s"
+              .formatted(node.path, formatName, vector.unsupportedType));
     }
     for (int index = 0; index < node.children.size(); index++) {
       markNeeded(node.children.get(index), vector.children.get(index));
@@ -166,6 +194,10 @@ reader.adoptValues(leaf.values, leaf.bytes, leaf.hasNulls ? leaf.nulls : null, l
         return storageFailure;
       }
     }
-    return new StorageException("Cannot read %s: the %s file is truncated, corrupt or unsupported: %s".formatted(range.file().path(), formatName, requireNonNullElse(failure.getMessage(), failure)), failure);
+    return new StorageException(
+        "Cannot read %s: the %s file is truncated, corrupt or unsupported: %s"
+            .formatted(
+                range.file().path(), formatName, requireNonNullElse(failure.getMessage(), failure)),
+        failure);
   }
 }

@@ -145,9 +145,7 @@ public final class ColumnCheck {
       boolean isBinary = InputFormat.resolveFormat(storage, file, settings).isBinary();
       var range = new InputSplit.Range(file, 0, isBinary ? 1 : file.length());
       try (RangeSource<RowBatch> source = input.openRange(range, projection, filter)) {
-        for (int count = 0;
-            count < (readsRows || isBinary ? MAX_PROBED_BATCH_COUNT : 0);
-            count++) {
+        for (int count = 0; count < (readsRows || isBinary ? MAX_PROBED_BATCH_COUNT : 0); count++) {
           if (source.readNext() == null) {
             return true;
           }

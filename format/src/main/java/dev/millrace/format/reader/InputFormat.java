@@ -1,7 +1,5 @@
 package dev.millrace.format.reader;
 
-import java.util.Map;
-import java.util.regex.Pattern;
 import dev.millrace.format.record.InputOption;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.format.record.Syntax;
@@ -16,7 +14,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The format of an input file. Splits are byte ranges in every format. */
@@ -34,7 +34,13 @@ public enum InputFormat {
 
   /** Printable magic numbers count only with binary data after them: "ORCL" may start a text. */
   private static final Map<InputFormat, Pattern> SIGNATURES =
-      Map.of(PARQUET, Pattern.compile("PAR1\\x15"), AVRO, Pattern.compile("Obj\\x01"), ORC, Pattern.compile("(?s)ORC.{0,64}[\\x00\\x08]"));
+      Map.of(
+          PARQUET,
+          Pattern.compile("PAR1\\x15"),
+          AVRO,
+          Pattern.compile("Obj\\x01"),
+          ORC,
+          Pattern.compile("(?s)ORC.{0,64}[\\x00\\x08]"));
 
   @SuppressWarnings("ImmutableEnumChecker") // The result of List.of.
   private final List<String> suffixes;
@@ -108,7 +114,11 @@ public enum InputFormat {
     var prefixRange = new FileRange(0, Math.min(file.length(), PREFIX_BYTES));
     try (InputStream input = storage.openPinnedFile(file).openRanges(List.of(prefixRange))) {
       String prefix = new String(input.readAllBytes(), StandardCharsets.ISO_8859_1);
-      return SIGNATURES.entrySet().stream().filter(entry -> entry.getValue().matcher(prefix).lookingAt()).map(Map.Entry::getKey).findAny().orElse(TEXT);
+      return SIGNATURES.entrySet().stream()
+          .filter(entry -> entry.getValue().matcher(prefix).lookingAt())
+          .map(Map.Entry::getKey)
+          .findAny()
+          .orElse(TEXT);
     }
   }
 }

@@ -1,10 +1,10 @@
 package dev.millrace.format.reader;
 
-import dev.millrace.format.orc.OrcSource;
-import dev.millrace.format.parquet.VectorReader;
 import dev.millrace.format.avro.AvroSource;
 import dev.millrace.format.filter.InputFilter;
+import dev.millrace.format.orc.OrcSource;
 import dev.millrace.format.parquet.ParquetReader;
+import dev.millrace.format.parquet.VectorReader;
 import dev.millrace.format.range.RangeSequence;
 import dev.millrace.format.range.RangeSource;
 import dev.millrace.format.record.InputChunk;
@@ -168,7 +168,11 @@ public final class SplitInput implements InputSource, AutoCloseable {
     if (file.length() == 0 && format.isBinary()) {
       throw new TaskFailure(
           TaskFailure.Kind.INVALID_JOB,
-          "Cannot read " + file.path() + ": the " + (format == InputFormat.PARQUET ? "Parquet" : format) + " file is truncated: it is empty");
+          "Cannot read "
+              + file.path()
+              + ": the "
+              + (format == InputFormat.PARQUET ? "Parquet" : format)
+              + " file is truncated: it is empty");
     }
   }
 

@@ -46,7 +46,17 @@ public record Aggregates(List<Column> columns) {
     }
   }
 
-  public record Column(Operator operator, ColumnType type) {
+  /**
+   * @param isPresence whether it is 1 or 0, for whether any addend of the next column was present.
+   *     An absent addend is 0 there, and a total in {@code Encoding.VALUE} is an Optional.
+   */
+  public record Column(Operator operator, ColumnType type, boolean isPresence) {
+    public static final Column PRESENCE = new Column(Operator.MAX, ColumnType.LONG, true);
+
+    public Column(Operator operator, ColumnType type) {
+      this(operator, type, false);
+    }
+
     public Column {
       if (operator == Operator.SUM
           && type != ColumnType.INT
@@ -57,6 +67,9 @@ public record Aggregates(List<Column> columns) {
     }
 
     private static Column parse(String text) {
+      if (text.equals(PRESENCE.toString())) {
+        return PRESENCE;
+      }
       String[] parts = text.toUpperCase(Locale.ROOT).split(":", -1);
       if (parts.length != 2) {
         throw new IllegalArgumentException("aggregate \"" + text + "\" is not OPERATOR:TYPE");
@@ -66,7 +79,7 @@ public record Aggregates(List<Column> columns) {
 
     @Override
     public String toString() {
-      return (operator + ":" + type).toLowerCase(Locale.ROOT);
+      return isPresence ? "presence" : (operator + ":" + type).toLowerCase(Locale.ROOT);
     }
   }
 

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JsonColumn extends TextColumn {
   private final List<JsonColumn> children;
+  final Field field;
   private final JsonMembers members;
 
   /** Supplies an absent value: the cell that holds the JSON, or a directory's column. */
@@ -67,6 +68,7 @@ public final class JsonColumn extends TextColumn {
             .toList();
     super(field.name(), children);
     this.children = children;
+    this.field = field;
     this.members = new JsonMembers(children, names.shadowedNames(), jsonFile);
     this.jsonFile = jsonFile;
     this.fallback = fallback;

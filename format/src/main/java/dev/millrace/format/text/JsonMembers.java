@@ -116,6 +116,12 @@ final class JsonMembers {
   private int findExactMember(byte[] bytes, JsonObject object, int columnIndex) {
     JsonColumn column = columns[columnIndex];
     List<String> memberNames = listNames(bytes, object);
+    if (!column.field.aliases().isEmpty()) { // Each object may have another of the names.
+      List<Integer> matches = ColumnNames.listMatches(column.field, List.of(), memberNames);
+      if (matches.size() == 1) {
+        return matches.getFirst();
+      }
+    }
     int index = memberNames.indexOf(column.getName());
     if (index < 0 || index != memberNames.lastIndexOf(column.getName())) {
       throw column.createValueError("more than one JSON member matches it");
@@ -149,7 +155,14 @@ final class JsonMembers {
     List<String> candidates = isExact ? names : normalizedNames;
     String expected = isExact ? name : ColumnNames.normalizeName(name);
     return IntStream.range(0, columns.length)
-        .filter(index -> candidates.get(index).equals(expected))
+        .filter(
+            index ->
+                candidates.get(index).equals(expected)
+                    || columns[index].field.aliases().stream()
+                        .anyMatch(
+                            alias ->
+                                (isExact ? alias : ColumnNames.normalizeName(alias))
+                                    .equals(expected)))
         .toArray();
   }
 

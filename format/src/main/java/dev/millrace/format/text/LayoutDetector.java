@@ -10,6 +10,7 @@ import dev.millrace.format.record.TextLayout.DecimalSeparator;
 import dev.millrace.format.record.TextLayout.JsonNames;
 import dev.millrace.format.record.TextLayout.Quoting;
 import dev.millrace.format.record.TextLayout.RepeatedHeader;
+import dev.millrace.format.vector.Field;
 import dev.millrace.storage.StorageException;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -133,7 +134,7 @@ final class LayoutDetector {
     if (isSearched) {
       search.checkTitle(title, titleRows, header, types);
       boolean hasExactName =
-          options.fields().stream().anyMatch(field -> header.values.contains(field.name()));
+          options.fields().stream().flatMap(Field::streamNames).anyMatch(header.values::contains);
       if (width == 1 && !options.isVerbatim() && !hasExactName) {
         search.checkSingleColumnHeader(header, rows);
       }

@@ -4,6 +4,7 @@ import dev.millrace.format.record.InputOption;
 import dev.millrace.format.record.Syntax;
 import dev.millrace.format.record.TextLayout.Quoting;
 import dev.millrace.format.vector.ColumnNames;
+import dev.millrace.format.vector.Field;
 import dev.millrace.format.vector.SchemaException;
 import java.util.Comparator;
 import java.util.List;
@@ -51,7 +52,8 @@ final class RowSplitter {
             .orElse(options.syntax() == Syntax.CSV ? ",;\t|" : "\t,;|");
     requestedNames =
         options.fields().stream()
-            .map(field -> ColumnNames.normalizeName(field.name()))
+            .flatMap(Field::streamNames)
+            .map(ColumnNames::normalizeName)
             .collect(Collectors.toSet());
   }
 

@@ -26,9 +26,7 @@ final class TextFormatCheck {
       List.of(
           new Signature(
               "\\x1f\\x8b|\\x28\\xb5\\x2f\\xfd", "it is compressed twice; decompress it once"),
-          new Signature(
-              "PAR1[\\x00-\\x08\\x15]",
-              "it is a Parquet file" + DECLARE),
+          new Signature("PAR1[\\x00-\\x08\\x15]", "it is a Parquet file" + DECLARE),
           new Signature("ORC.{0,64}[\\x00\\x08]", "it is an ORC file" + DECLARE),
           new Signature("Obj\\x01.{0,512}avro\\.", "it is an Avro file" + DECLARE),
           new Signature("SEQ[\\x04-\\x06]", "it is a Hadoop SequenceFile" + EXPORT),

@@ -49,13 +49,23 @@ public final class ColumnNames {
 
   /**
    * Returns the indexes of the {@code names} that equal the name of {@code field}, or else of those
-   * that match it and equal the name of none of its {@code siblings}.
+   * that match it and equal the name of none of its {@code siblings}; or else those of an alias.
    */
   public static List<Integer> listMatches(Field field, List<Field> siblings, List<String> names) {
-    String normalizedName = normalizeName(field.name());
+    return field
+        .streamNames()
+        .map(name -> listMatches(name, siblings, names))
+        .filter(matches -> !matches.isEmpty())
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  private static List<Integer> listMatches(
+      String fieldName, List<Field> siblings, List<String> names) {
+    String normalizedName = normalizeName(fieldName);
     Predicate<String> matches =
-        names.contains(field.name())
-            ? field.name()::equals
+        names.contains(fieldName)
+            ? fieldName::equals
             : name ->
                 normalizeName(name).equals(normalizedName)
                     && siblings.stream().noneMatch(sibling -> sibling.name().equals(name));

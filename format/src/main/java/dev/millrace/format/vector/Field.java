@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /**
  * A column that a job reads, and the type as which it reads it.
@@ -12,9 +13,15 @@ import java.util.Locale;
  * @param name as the job spells it; see {@link ColumnNames}. A list's element has the list's name.
  * @param children a record's fields, or a list's one element
  * @param constants the names of an enum's constants; empty for other types
+ * @param aliases the names that are tried, in order, if no column matches {@code name}
  */
 public record Field(
-    String name, Kind kind, Nullability nullability, List<Field> children, List<String> constants) {
+    String name,
+    Kind kind,
+    Nullability nullability,
+    List<Field> children,
+    List<String> constants,
+    List<String> aliases) {
   /** Selects the one getter of {@link BatchColumn} that the program calls. */
   public enum Kind {
     TEXT,
@@ -49,6 +56,16 @@ public record Field(
   public Field {
     children = List.copyOf(children);
     constants = List.copyOf(constants);
+    aliases = List.copyOf(aliases);
+  }
+
+  public Field(
+      String name,
+      Kind kind,
+      Nullability nullability,
+      List<Field> children,
+      List<String> constants) {
+    this(name, kind, nullability, children, constants, List.of());
   }
 
   public Field(String name, Kind kind, boolean isOptional, List<Field> children) {
@@ -60,19 +77,30 @@ public record Field(
     return new Field(name, kind, false, List.of());
   }
 
+  /** Returns its name, and then its aliases. */
+  public Stream<String> streamNames() {
+    return Stream.concat(Stream.of(name), aliases.stream());
+  }
+
   public boolean isOptional() {
     return nullability != Nullability.REQUIRED;
   }
 
   /**
    * Returns a line {@code KIND nullability name} for each field, followed by its children's with
-   * one more leading space. It omits the constants.
+   * one more leading space. Tabs precede the aliases. It omits the constants.
    */
   public static String formatFields(List<Field> fields) {
     var text = new StringBuilder();
     for (Field field : fields) {
       String nullability = field.nullability.name().toLowerCase(Locale.ROOT);
-      text.append(field.kind + " " + nullability + " " + field.name + "\n");
+      text.append(
+          field.kind
+              + " "
+              + nullability
+              + " "
+              + String.join("\t", field.streamNames().toList())
+              + "\n");
       text.append(formatFields(field.children).indent(1));
     }
     return text.toString();
@@ -87,13 +115,15 @@ public record Field(
     List<Field> fields = new ArrayList<>();
     while (!lines.isEmpty() && lines.getFirst().startsWith(indentation)) {
       String[] parts = lines.removeFirst().stripLeading().split(" ", 3);
+      List<String> names = List.of(parts[2].split("\t", -1));
       fields.add(
           new Field(
-              parts[2],
+              names.getFirst(),
               Kind.valueOf(parts[0]),
               Nullability.valueOf(parts[1].toUpperCase(Locale.ROOT)),
               parseFields(lines, indentation + " "),
-              List.of()));
+              List.of(),
+              names.subList(1, names.size())));
     }
     return fields;
   }

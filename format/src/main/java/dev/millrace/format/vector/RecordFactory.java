@@ -2,6 +2,7 @@ package dev.millrace.format.vector;
 
 import dev.millrace.api.Text;
 import dev.millrace.api.internal.ByteRange;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 
@@ -52,5 +53,16 @@ public abstract class RecordFactory {
           "\"" + name + "\" is none of the constants " + constantsByName.values());
     }
     return match;
+  }
+
+  /** A year beyond 9999 is a bad record, because it means that the number has a finer unit. */
+  public static Instant convertEpochNumber(long count, long unitsPerSecond) {
+    long seconds = Math.floorDiv(count, unitsPerSecond);
+    if (seconds < -62_135_596_800L || seconds > 253_402_300_799L) {
+      throw new IllegalArgumentException(
+          "the epoch number " + count + " is outside the years 1 to 9999 in its epochUnit");
+    }
+    return Instant.ofEpochSecond(
+        seconds, Math.floorMod(count, unitsPerSecond) * (1_000_000_000 / unitsPerSecond));
   }
 }

@@ -108,7 +108,8 @@ public final class CodecGenerator extends ClassGenerator {
           readObject(code, rootType);
           code.areturn();
         });
-    if (columns.stream().allMatch(column -> LANE_KINDS.contains(column.kind()))) {
+    if (columns.stream()
+        .allMatch(column -> LANE_KINDS.contains(column.kind()) || isOptionalSum(column))) {
       builder.withMethodBody(
           "tryStoreLanes",
           describeMethod(boolean.class, Object.class, long[].class, int.class),
@@ -130,6 +131,10 @@ public final class CodecGenerator extends ClassGenerator {
       code.ldc(type.name());
       invokeStatic(code, Encoders.class, "checkNotNull", Object.class, Object.class, String.class);
     }
+    if (isOptionalSum(type)) {
+      visitOptionalSum(code, type.getElementType(), consumer);
+      return;
+    }
     if (type.kind() != Kind.RECORD) {
       unboxColumn(code, type);
       consumer.accept(type);
@@ -143,6 +148,25 @@ public final class CodecGenerator extends ClassGenerator {
       invokeHandle(code.aload(recordSlot), getter);
       visitColumns(code, type.components().get(index), consumer);
     }
+  }
+
+  private boolean isOptionalSum(DataType column) {
+    return encoding == Encoding.AGGREGATE && column.kind() == Kind.OPTIONAL;
+  }
+
+  /** Pops an Optional, and visits {@code Aggregates.Column.PRESENCE} and the addend. */
+  private void visitOptionalSum(CodeBuilder code, DataType element, Consumer<DataType> consumer) {
+    int slot = code.allocateLocal(TypeKind.REFERENCE);
+    code.checkcast(describeClass(Optional.class)).dup().astore(slot);
+    invokeVirtual(code, Optional.class, "isPresent", boolean.class);
+    consumer.accept(TypeResolver.resolveClass(boolean.class, element.name()));
+    Object zero =
+        element.kind() == Kind.DECIMAL
+            ? BigDecimal.ZERO
+            : element.kind() == Kind.LONG ? (Object) 0L : (Object) 0;
+    loadConstant(code.aload(slot), zero, Object.class);
+    invokeVirtual(code, Optional.class, "orElse", Object.class, Object.class);
+    visitColumns(code, element, consumer);
   }
 
   private static void storeLanes(CodeBuilder code, DataType column) {

@@ -21,6 +21,7 @@ import java.lang.invoke.MethodHandle;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,7 +100,14 @@ public final class RecordFactoryGenerator extends ClassGenerator {
                   .map(constant -> ((Enum<?>) constant).name())
                   .toList()
               : List.of();
-      return new Field(type.getSimpleName(), kind, Nullability.REQUIRED, children, constants);
+      List<String> aliases =
+          type.findAnnotation(Column.class)
+              .map(column -> List.of(column.aliases()))
+              .orElse(List.of());
+      Field.Kind storedKind =
+          findEpochUnit(type).isPresent() && kind != Field.Kind.LIST ? Field.Kind.LONG : kind;
+      return new Field(
+          type.getSimpleName(), storedKind, Nullability.REQUIRED, children, constants, aliases);
     }
     Field element = children.getFirst();
     if (element.isOptional()) {
@@ -110,7 +118,23 @@ public final class RecordFactoryGenerator extends ClassGenerator {
         element.kind(),
         mayBeAbsent(type) ? Nullability.MAY_BE_ABSENT : Nullability.OPTIONAL,
         element.children(),
-        element.constants());
+        element.constants(),
+        element.aliases());
+  }
+
+  private static Optional<ChronoUnit> findEpochUnit(DataType type) {
+    Optional<ChronoUnit> unit =
+        type.findAnnotation(Column.class)
+            .map(Column::epochUnit)
+            .filter(declared -> declared != ChronoUnit.FOREVER);
+    if (unit.isPresent()
+        && (unit.get().compareTo(ChronoUnit.SECONDS) > 0
+            || (type.kind() != DataType.Kind.INSTANT && type.kind() != DataType.Kind.LIST))) {
+      throw new IllegalArgumentException(
+          type.name()
+              + " has an epochUnit, which needs an Instant and SECONDS, MILLIS, MICROS or NANOS");
+    }
+    return unit;
   }
 
   private static boolean mayBeAbsent(DataType type) {
@@ -178,7 +202,20 @@ public final class RecordFactoryGenerator extends ClassGenerator {
                   invokeVectors(code, "getWord", long.class);
                   conversion.run();
                 },
-                () -> invokeGetter(code, column, getter, getUnboxedClass(type.javaClass())));
+                () ->
+                    invokeGetter(
+                        code,
+                        column,
+                        getter,
+                        getter.equals("getLong") ? long.class : getUnboxedClass(type.javaClass())));
+    ChronoUnit epochUnit = findEpochUnit(type).orElse(null);
+    if (epochUnit != null && type.kind() == DataType.Kind.INSTANT) {
+      read.accept("getLong", () -> {});
+      code.loadConstant(ChronoUnit.SECONDS.getDuration().dividedBy(epochUnit.getDuration()));
+      invokeStatic(
+          code, RecordFactory.class, "convertEpochNumber", Instant.class, long.class, long.class);
+      return;
+    }
     switch (type.kind()) {
       case TEXT -> readText(code, column);
       case STRING -> invokeGetter(code, column, "getString", String.class);

@@ -41,6 +41,9 @@ final class AggregateResolver {
         throw new IllegalArgumentException(
             column.name() + " needs @Sum, @Min or @Max, because another component has one");
       }
+      if (column.kind() == Kind.OPTIONAL) {
+        columns.add(Column.PRESENCE);
+      }
       columns.add(createColumn(operator, column));
     }
     return new Aggregates(columns);
@@ -95,7 +98,8 @@ final class AggregateResolver {
   }
 
   private static Column createColumn(Operator operator, DataType column) {
-    Kind kind = column.kind();
+    boolean isOptionalSum = operator == Operator.SUM && column.kind() == Kind.OPTIONAL;
+    Kind kind = (isOptionalSum ? column.getElementType() : column).kind();
     if (operator == Operator.SUM && kind != Kind.INT && kind != Kind.LONG && kind != Kind.DECIMAL) {
       boolean isFloatingPoint = kind == Kind.FLOAT || kind == Kind.DOUBLE;
       throw new IllegalArgumentException(

@@ -1,45 +1,46 @@
 package dev.millrace.format.reader;
 
-import dev.millrace.format.vector.RowVectors;
-import java.util.Arrays;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Optional;
-import dev.millrace.format.encoding.DataType;
-import java.util.List;
-import dev.millrace.runtime.codec.TypeResolver;
-import dev.millrace.format.vector.Projection;
-import dev.millrace.api.Text;
-import dev.millrace.format.record.JobSettings;
-import java.nio.ByteBuffer;
-import dev.millrace.table.manifest.InputSplit;
-import java.nio.file.Path;
-import java.io.IOException;
-import java.math.BigDecimal;
-import java.time.LocalDate;
-import org.junit.jupiter.api.io.TempDir;
-import dev.millrace.storage.routing.RoutingStorage;
-import java.io.InputStream;
-import dev.millrace.format.vector.RecordFactory;
-import java.time.Instant;
-import java.io.ByteArrayOutputStream;
-import java.nio.file.Files;
-import org.junit.jupiter.api.Test;
-import dev.millrace.runtime.codec.RecordFactoryGenerator;
-import dev.millrace.format.vector.RowBatch;
-import dev.millrace.storage.FileSystem;
-import java.util.stream.LongStream;
-import dev.millrace.storage.StoragePath;
-import java.util.ArrayList;
-import dev.millrace.storage.InputFile;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.api.Text;
+import dev.millrace.format.encoding.DataType;
+import dev.millrace.format.record.JobSettings;
+import dev.millrace.format.vector.Projection;
+import dev.millrace.format.vector.RecordFactory;
+import dev.millrace.format.vector.RowBatch;
+import dev.millrace.format.vector.RowVectors;
+import dev.millrace.runtime.codec.RecordFactoryGenerator;
+import dev.millrace.runtime.codec.TypeResolver;
+import dev.millrace.storage.FileSystem;
+import dev.millrace.storage.InputFile;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.routing.RoutingStorage;
+import dev.millrace.table.manifest.InputSplit;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.LongStream;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumWriter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads files that Spark and pyarrow wrote, and compares them with the formulas of their rows. */
@@ -48,8 +49,19 @@ class AvroOrcTest {
 
   record Count(String key, long value) {}
 
-  record Row(long id, Optional<Text> name, boolean isEven, double ratio, BigDecimal price, BigDecimal total, LocalDate day, Instant time, Instant localTime,
-      Optional<List<Optional<Long>>> tags, Optional<Geo> geo, List<Count> counts) {}
+  record Row(
+      long id,
+      Optional<Text> name,
+      boolean isEven,
+      double ratio,
+      BigDecimal price,
+      BigDecimal total,
+      LocalDate day,
+      Instant time,
+      Instant localTime,
+      Optional<List<Optional<Long>>> tags,
+      Optional<Geo> geo,
+      List<Count> counts) {}
 
   record Id(long id) {}
 
@@ -70,7 +82,12 @@ class AvroOrcTest {
     for (int splitBytes : new int[] {1 << 20, 2_003}) {
       assertThat(readRows(file, Row.class, splitBytes, "")).isEqualTo(expected);
     }
-    assertThat(readRows(file, Id.class, 1 << 20, "name = 'é1' AND price < 0 AND geo.city <> '11' AND time > '1970-01-01'"))
+    assertThat(
+            readRows(
+                file,
+                Id.class,
+                1 << 20,
+                "name = 'é1' AND price < 0 AND geo.city <> '11' AND time > '1970-01-01'"))
         .containsExactly(new Id(1), new Id(16), new Id(26), new Id(31));
   }
 
@@ -78,25 +95,36 @@ class AvroOrcTest {
   @ValueSource(strings = {"spark.avro", "spark.orc"})
   void aTruncatedOrConcatenatedFileFailsByName(String name) throws IOException {
     byte[] whole = readFixture(name);
-    for (int length : new int[] {0, 3, 100, whole.length / 2, whole.length - 17, whole.length - 1, 2 * whole.length}) {
+    for (int length :
+        new int[] {
+          0, 3, 100, whole.length / 2, whole.length - 17, whole.length - 1, 2 * whole.length
+        }) {
       byte[] content = Arrays.copyOf(whole, length);
-      System.arraycopy(whole, 0, content, Math.min(length, whole.length), Math.max(0, length - whole.length));
+      System.arraycopy(
+          whole, 0, content, Math.min(length, whole.length), Math.max(0, length - whole.length));
       Path file = Files.write(directory.resolve(name), content);
 
-      assertThatThrownBy(() -> readRows(file, Id.class, 5_000, "")).as("%d bytes", length).hasMessageContainingAll(name, "truncated");
+      assertThatThrownBy(() -> readRows(file, Id.class, 5_000, ""))
+          .as("%d bytes", length)
+          .hasMessageContainingAll(name, "truncated");
     }
   }
 
   @Test
   void anUnknownTypeFailsOnlyAJobThatReadsIt() throws IOException {
     Path orc = Files.write(directory.resolve("a.orc"), readFixture("spark.orc"));
-    assertThatThrownBy(() -> readRows(orc, Span.class, 1 << 20, "")).hasMessageContaining("span has the unsupported ORC type interval");
+    assertThatThrownBy(() -> readRows(orc, Span.class, 1 << 20, ""))
+        .hasMessageContaining("span has the unsupported ORC type interval");
 
     Files.write(orc, readFixture("pyarrow.orc"));
-    assertThatThrownBy(() -> readRows(orc, Early.class, 1 << 20, "")).hasMessageContaining("before 1970");
+    assertThatThrownBy(() -> readRows(orc, Early.class, 1 << 20, ""))
+        .hasMessageContaining("before 1970");
 
     Path avro = directory.resolve("a.avro");
-    Schema schema = new Schema.Parser().parse("""
+    Schema schema =
+        new Schema.Parser()
+            .parse(
+                """
         {"type": "record", "name": "Node", "fields": [{"name": "next", "type": ["null", "Node"]},
          {"name": "span", "type": ["int", "string"]}, {"name": "id", "type": ["long", "null"]}]}""");
     try (var writer = new DataFileWriter<>(new GenericDatumWriter<>(schema))) {
@@ -104,7 +132,8 @@ class AvroOrcTest {
       writer.appendEncoded(ByteBuffer.wrap(new byte[] {2, 0, 0, 2, 2, 2, 2, 'x', 0, 14}));
     }
     assertThat(readRows(avro, Id.class, 1 << 20, "")).containsExactly(new Id(7));
-    assertThatThrownBy(() -> readRows(avro, Span.class, 1 << 20, "")).hasMessageContaining("span has the unsupported Avro type union");
+    assertThatThrownBy(() -> readRows(avro, Span.class, 1 << 20, ""))
+        .hasMessageContaining("span has the unsupported Avro type union");
   }
 
   /** The library takes a block without rows for the end. */
@@ -127,10 +156,19 @@ class AvroOrcTest {
 
   private static Row buildRow(long id) {
     List<Optional<Long>> tags = List.of(Optional.of(id), Optional.empty(), Optional.of(7L));
-    return new Row(id, Optional.of(Text.of("é" + id % 5)).filter(_ -> id % 3 != 0), id % 2 == 0, id / 4.0,
-        BigDecimal.valueOf(25 * id - 900, 2), BigDecimal.TEN.pow(21).add(BigDecimal.valueOf(500 * id, 3)), LocalDate.ofEpochDay(id - 2),
-        Instant.ofEpochSecond(-1, id * 1_500_001_000), Instant.ofEpochSecond(id),
-        Optional.of(tags.subList(0, (int) id % 4)).filter(_ -> id % 4 != 3), Optional.of(new Geo("" + id)).filter(_ -> id % 5 != 0), List.of(new Count("k", id)));
+    return new Row(
+        id,
+        Optional.of(Text.of("é" + id % 5)).filter(_ -> id % 3 != 0),
+        id % 2 == 0,
+        id / 4.0,
+        BigDecimal.valueOf(25 * id - 900, 2),
+        BigDecimal.TEN.pow(21).add(BigDecimal.valueOf(500 * id, 3)),
+        LocalDate.ofEpochDay(id - 2),
+        Instant.ofEpochSecond(-1, id * 1_500_001_000),
+        Instant.ofEpochSecond(id),
+        Optional.of(tags.subList(0, (int) id % 4)).filter(_ -> id % 4 != 3),
+        Optional.of(new Geo("" + id)).filter(_ -> id % 5 != 0),
+        List.of(new Count("k", id)));
   }
 
   private static byte[] readFixture(String name) throws IOException {
@@ -139,12 +177,15 @@ class AvroOrcTest {
     }
   }
 
-  private static <T> List<T> readRows(Path path, Class<T> type, int splitBytes, String predicate) throws IOException {
+  private static <T> List<T> readRows(Path path, Class<T> type, int splitBytes, String predicate)
+      throws IOException {
     InputFile file = InputFile.fromStatus(STORAGE.getStatus(StoragePath.of(path)));
     DataType dataType = TypeResolver.resolveClass(type, "input");
     RecordFactory factory = RecordFactoryGenerator.generateFactory(dataType);
-    var projection = new Projection(RecordFactoryGenerator.describeField(dataType).children(), true);
-    var settings = new JobSettings(predicate.isEmpty() ? Map.of() : Map.of("input.where", predicate));
+    var projection =
+        new Projection(RecordFactoryGenerator.describeField(dataType).children(), true);
+    var settings =
+        new JobSettings(predicate.isEmpty() ? Map.of() : Map.of("input.where", predicate));
     var vectors = new RowVectors(projection.fields());
     List<T> rows = new ArrayList<>();
     for (long offset = 0; offset == 0 || offset < file.length(); offset += splitBytes) {

@@ -25,7 +25,8 @@ public class WriteSparkFixtures {
               if(id % 5 = 0, null, named_struct('city', cast(id AS string), 'unread', 1.5D)) geo,
               map('k', id) counts, make_dt_interval(1) span
             FROM range(0, 2500, 1, 1)""");
-    for (var format : Map.of("avro", "org.apache.spark.sql.avro.AvroFileFormat", "orc", "orc").entrySet()) {
+    for (var format :
+        Map.of("avro", "org.apache.spark.sql.avro.AvroFileFormat", "orc", "orc").entrySet()) {
       Path directory = Files.createTempDirectory("fixture").resolve("rows");
       rows.drop(format.getKey().equals("avro") ? "span" : "")
           .write()

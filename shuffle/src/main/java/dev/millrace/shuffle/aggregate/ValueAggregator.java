@@ -13,6 +13,7 @@ import dev.millrace.format.record.TaskFailure;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +75,9 @@ public sealed class ValueAggregator permits ValueFolder {
       long low = lows[index];
       if (highs[index] != low >> 63
           || (low != (int) low && columns[index].type() == ColumnType.INT)) {
-        return new Overflow(index, LaneOperations.toBigInteger(highs[index], low));
+        return new Overflow(
+            (int) Stream.of(columns).limit(index).filter(column -> !column.isPresence()).count(),
+            LaneOperations.toBigInteger(highs[index], low));
       }
     }
     return null;
@@ -120,6 +123,9 @@ public sealed class ValueAggregator permits ValueFolder {
             encoding == Encoding.VALUE
                 ? Encoders.writeLong(lows[index], result, position)
                 : Encoders.writeWideVarint(highs[index], lows[index], result, position);
+        // An empty Optional is the integer 0, without a value.
+        index +=
+            encoding == Encoding.VALUE && columns[index].isPresence() && lows[index] == 0 ? 1 : 0;
       } else {
         position =
             Encoders.writeLastBytes(extremes[index], 0, extremeLengths[index], result, position);
