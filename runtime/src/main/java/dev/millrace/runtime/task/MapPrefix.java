@@ -27,6 +27,7 @@ final class MapPrefix {
   private long recordCount;
   private int blockCount;
   private boolean isAborted;
+  private @Nullable RowBatch firstRows;
 
   MapPrefix(boolean observesEndOfInput) {
     this.observesEndOfInput = observesEndOfInput;
@@ -48,7 +49,11 @@ final class MapPrefix {
     isFirstTrial = false;
   }
 
-  InputSource limitInput(InputSource source) {
+  /**
+   * Limits {@code source}. The first rows of a typed input may take a whole page of each column to
+   * read, so they come from {@code sharedSource}, which stays open for all trials.
+   */
+  InputSource limitInput(InputSource source, InputSource sharedSource) {
     return new InputSource() {
       @Override
       public @Nullable InputChunk readChunk() {
@@ -57,7 +62,14 @@ final class MapPrefix {
 
       @Override
       public @Nullable RowBatch readBatch(Projection projection) {
-        return tryStartBlock() ? source.readBatch(projection) : null;
+        if (!tryStartBlock()) {
+          return null;
+        }
+        if (observesEndOfInput) {
+          return source.readBatch(projection);
+        }
+        firstRows = firstRows != null ? firstRows : sharedSource.readBatch(projection);
+        return firstRows;
       }
 
       @Override

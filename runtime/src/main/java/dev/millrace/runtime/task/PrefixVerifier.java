@@ -68,6 +68,13 @@ final class PrefixVerifier {
   }
 
   void verifyMap(Supplier<SplitInput> inputFactory, TaskResources resources) {
+    try (SplitInput sharedInput = inputFactory.get()) {
+      compareMaps(inputFactory, sharedInput, resources);
+    }
+  }
+
+  private void compareMaps(
+      Supplier<SplitInput> inputFactory, SplitInput sharedInput, TaskResources resources) {
     JobProgram program = definition.program();
     var prefix = new MapPrefix(program.observesEndOfInput());
     compareRuns(
@@ -75,7 +82,7 @@ final class PrefixVerifier {
         /* minRecordCount= */ 1,
         (context, digest) -> {
           try (SplitInput split = inputFactory.get()) {
-            InputSource input = prefix.limitInput(split);
+            InputSource input = prefix.limitInput(split, sharedInput);
             if (definition.partitionCount() == 0) {
               RowSink rows = selectRowSink(prefix.limitRecords(digest), prefix.limitRows(digest));
               prefix.runTrial(() -> program.mapToRows(context, input, rows));

@@ -8,10 +8,14 @@ import dev.millrace.shuffle.merge.RunStore;
 import dev.millrace.shuffle.merge.SegmentStore;
 import dev.millrace.table.pipeline.KeyCheckPartition;
 import java.util.Locale;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Reduces one partition. {@link #compute} waits until its store has every map's segments. */
 public final class ReduceTask implements TaskAttempt {
+
+  /** A smaller partition would wait longer at its gate than it takes. */
+  private static final long MIN_GATED_RECORD_COUNT = 500_000;
 
   private final TaskDefinition definition;
 
@@ -21,6 +25,7 @@ public final class ReduceTask implements TaskAttempt {
   private final PrefixVerifier verifier;
   private final SegmentStore segments;
   private final AtomicLong consumedRecordCount = new AtomicLong();
+  private Executor gate = Runnable::run;
 
   /** Creates an attempt. The caller fills and closes {@code segments}, which others may share. */
   public ReduceTask(TaskDefinition definition, TaskResources resources, SegmentStore segments) {
@@ -38,6 +43,11 @@ public final class ReduceTask implements TaskAttempt {
       context.markKeyCheck();
     }
     verifier = new PrefixVerifier(definition, context);
+  }
+
+  /** Lets {@code gate}, which runs it on the calling thread, delay a large partition's loop. */
+  public void setGate(Executor gate) {
+    this.gate = gate;
   }
 
   @Override
@@ -116,7 +126,8 @@ public final class ReduceTask implements TaskAttempt {
               consumedRecordCount,
               prefix);
       timer.endPhase("merge");
-      definition.program().reduce(context, input, output.getSink());
+      Executor runner = getTotals().recordCount() < MIN_GATED_RECORD_COUNT ? Runnable::run : gate;
+      runner.execute(() -> definition.program().reduce(context, input, output.getSink()));
       summary = input.createSummary(getTotals(), definition.program());
       if (prefix != null && prefix.isFull()) {
         verifier.verifyReduce(prefix);

@@ -1,6 +1,7 @@
 package dev.millrace.runtime.warmup;
 
 import dev.millrace.format.record.JobSettings;
+import dev.millrace.format.record.StageSettings;
 import dev.millrace.format.record.TaskFailure;
 import dev.millrace.format.writer.OutputCompression;
 import dev.millrace.runtime.javajob.JavaProgramLoader;
@@ -27,6 +28,7 @@ import dev.millrace.table.manifest.InputSplit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -41,13 +43,23 @@ public final class WarmUp {
   private static final int ROUND_COUNT = 2;
   private static final JobSettings DEFAULT_SETTINGS = new JobSettings(Map.of());
 
-  private record Step(Class<?> jobClass, String inputSuffix, int partitionCount) {}
+  private static final StageSettings NO_STAGE = new StageSettings(DEFAULT_SETTINGS);
+
+  /** A step leaves its partitions in files with the suffix {@code .out}. */
+  private record Step(
+      Class<?> jobClass, String inputSuffix, int partitionCount, StageSettings stage) {}
 
   private static final List<Step> STEPS =
       List.of(
-          new Step(WarmUpJobs.SumIntegers.class, ".parquet", 2),
-          new Step(WarmUpJobs.FoldStatistics.class, ".parquet", 8),
-          new Step(WarmUpJobs.GroupStrings.class, ".csv", 2));
+          new Step(WarmUpJobs.SumIntegers.class, ".parquet", 2, NO_STAGE),
+          new Step(WarmUpJobs.FoldStatistics.class, ".parquet", 8, NO_STAGE),
+          new Step(WarmUpJobs.GroupStrings.class, ".csv", 2, NO_STAGE),
+          new Step(
+              WarmUpJobs.KeepFirst.class,
+              ".parquet",
+              FILE_COUNT,
+              NO_STAGE.withName("first", false).withResult(false)),
+          new Step(WarmUpJobs.SumCharges.class, ".out", 2, NO_STAGE.withSourceStage(0, "first")));
 
   private final Path directory;
   private final SegmentEncoding encoding;
@@ -116,7 +128,7 @@ public final class WarmUp {
         index ->
             new TaskDefinition(
                 program,
-                DEFAULT_SETTINGS,
+                step.stage().settings(),
                 encoding,
                 index,
                 step.partitionCount(),
@@ -125,7 +137,7 @@ public final class WarmUp {
     try (var segments =
         new SegmentStore(
             resources.memory(),
-            resources.scratchDirectory(),
+            directory.resolve("segments"),
             Long.MAX_VALUE,
             encoding,
             new PartitionRange(0, step.partitionCount()),
@@ -140,7 +152,7 @@ public final class WarmUp {
       }
       for (int index = 0; index < step.partitionCount(); index++) {
         runTask(new ReduceTask(defineTask.apply(index), resources, segments));
-        Files.delete(rowFile);
+        Files.move(rowFile, directory.resolve(index + ".out"), StandardCopyOption.REPLACE_EXISTING);
       }
     }
   }

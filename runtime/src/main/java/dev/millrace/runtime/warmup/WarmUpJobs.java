@@ -89,6 +89,29 @@ final class WarmUpJobs {
     }
   }
 
+  record Charge(Text id, Instant time, BigDecimal amount) {}
+
+  static final class KeepFirst implements Mapper<Row, Key, Charge>, Reducer<Key, Charge> {
+    @Override
+    public void map(Row row, Emitter<Key, Charge> output) {
+      Instant day = row.time().truncatedTo(ChronoUnit.DAYS);
+      output.emit(new Key(row.id(), row.time()), new Charge(row.id(), day, row.amount()));
+    }
+
+    @Override
+    public void reduce(Key key, Iterable<Charge> charges, Output output) {
+      output.write(charges.iterator().next());
+    }
+  }
+
+  static final class SumCharges implements Mapper<Charge, Key, Statistics> {
+    @Override
+    public void map(Charge charge, Emitter<Key, Statistics> output) {
+      var statistics = new Statistics(1, 1, 1, charge.amount(), charge.amount());
+      output.emit(new Key(charge.id(), charge.time()), statistics);
+    }
+  }
+
   private WarmUpJobs() {}
 
   static String generateCsv(int seed, int rowCount) {

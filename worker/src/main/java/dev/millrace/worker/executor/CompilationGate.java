@@ -84,6 +84,15 @@ final class CompilationGate {
     }
   }
 
+  void runLoop(Object codeKey, Runnable loop) {
+    runTask(
+        codeKey,
+        () -> {
+          loop.run();
+          return true;
+        });
+  }
+
   private synchronized Gate getGate(Object codeKey) {
     Gate gate = gatesByCode.computeIfAbsent(codeKey, _ -> new Gate());
     gatesByCode.putLast(codeKey, gate);

@@ -32,6 +32,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -168,7 +169,10 @@ final class RunningGroup implements PartitionFetcher.Listener {
 
   /** Runs the current member. The first reducer starts the fetch. */
   PendingResult computeResult(
-      JobProgram program, TaskResources resources, ConnectionPool connections) {
+      JobProgram program,
+      TaskResources resources,
+      ConnectionPool connections,
+      Executor reduceGate) {
     DefineJob definition = job.definition;
     AttemptId id = current.getId();
     var taskDefinition =
@@ -194,7 +198,9 @@ final class RunningGroup implements PartitionFetcher.Listener {
     if (isFetching) {
       current.setFetcher(shared.fetcher());
     }
-    return current.computeResult(new ReduceTask(taskDefinition, resources, shared.segments()));
+    var task = new ReduceTask(taskDefinition, resources, shared.segments());
+    task.setGate(reduceGate);
+    return current.computeResult(task);
   }
 
   /** Stops fetching, and frees the segments. */

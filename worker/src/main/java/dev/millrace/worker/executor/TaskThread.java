@@ -28,9 +28,11 @@ import dev.millrace.worker.process.HeapTrimmer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -342,7 +344,12 @@ final class TaskThread {
     var resources =
         new TaskResources(
             storage, memory, group.getMemberDirectory(), settings.getScratchLimitBytes());
-    Supplier<PendingResult> task = () -> group.computeResult(program, resources, connections);
+    Executor reduceGate =
+        isShared
+            ? loop -> context.compilationGate.runLoop(List.of(group.job.codeKey, "reduce"), loop)
+            : Runnable::run;
+    Supplier<PendingResult> task =
+        () -> group.computeResult(program, resources, connections, reduceGate);
     PendingResult result =
         isShared && member.getId().getKind() == TaskKind.MAP
             ? context.compilationGate.runTask(group.job.codeKey, task)
