@@ -30,8 +30,10 @@ final class JsonLineScanner {
   /** Learning a literal costs as much as a few lines, so data in names must not cause it often. */
   private static final int MAX_LEARNED_COUNT = 4096;
 
+  private static final int NULL_LENGTH = 4;
+
   private static final Pattern LITERAL =
-      Pattern.compile("[ \t]*+(?:([{,])[ \t]*+\"([^\"\\\\\\x00-\\x1f]*+)\"[ \t]*+:|(}))[ \t]*+");
+      Pattern.compile("[ \t]*+(?:([{,])[ \t]*+\"([^\"\\\\\\x00-\\x1f]*+)\"[ \t]*+:[ \t]*+\"?|(})[ \t]*+)");
 
   private static final int[] NO_COLUMNS = {};
 
@@ -48,46 +50,55 @@ final class JsonLineScanner {
   final long[] valueRanges;
   int valueCount;
 
+  /** It ends with the opening quote of a string, before another value, or with the object. */
   private static final class Literal {
     final byte[] text;
+    final int length;
     final int[] columnIndexes;
+    final boolean opensString;
     final boolean endsObject;
 
-    /** The first 24 bytes, and which of their bits exist. */
+    // The first 16 bytes, and which of their bits exist.
     final long word0;
-
     final long word1;
-    final long word2;
     final long mask0;
     final long mask1;
-    final long mask2;
 
+    // The literals that have followed this one's value: the first of them, and all.
+    @Nullable Literal firstSuccessor;
     Literal[] successors = {};
 
     Literal(byte[] text, int[] columnIndexes, boolean endsObject) {
       this.text = text;
       this.columnIndexes = columnIndexes;
       this.endsObject = endsObject;
+      length = text.length;
+      opensString = length > 0 && text[length - 1] == '"';
       word0 = Bytes.readPaddedWord(text, 0);
       word1 = Bytes.readPaddedWord(text, Long.BYTES);
-      word2 = Bytes.readPaddedWord(text, 2 * Long.BYTES);
-      mask0 = createMask(text.length);
-      mask1 = createMask(text.length - Long.BYTES);
-      mask2 = createMask(text.length - 2 * Long.BYTES);
+      mask0 = createMask(length);
+      mask1 = createMask(length - Long.BYTES);
     }
 
     /** No literal has a CR or an LF, so a match ends within the line. */
     boolean matches(byte[] bytes, int start) {
       long difference =
           ((Bytes.readWord(bytes, start) & mask0) ^ word0)
-              | ((Bytes.readWord(bytes, start + Long.BYTES) & mask1) ^ word1)
-              | ((Bytes.readWord(bytes, start + 2 * Long.BYTES) & mask2) ^ word2);
-      return difference == 0 && (text.length <= 3 * Long.BYTES || matchesLongText(bytes, start));
+              | ((Bytes.readWord(bytes, start + Long.BYTES) & mask1) ^ word1);
+      // A space or a quote would belong to a longer literal.
+      return difference == 0
+          && (length <= 2 * Long.BYTES || matchesRest(bytes, start))
+          && (opensString || endsObject || bytes[start + length] > '"');
     }
 
-    private boolean matchesLongText(byte[] bytes, int start) {
-      int end = Math.min(bytes.length, start + text.length);
-      return Arrays.equals(bytes, start, end, text, 0, text.length);
+    private boolean matchesRest(byte[] bytes, int start) {
+      for (int offset = 2 * Long.BYTES; offset < length; offset += Long.BYTES) {
+        int index = Math.min(offset, length - Long.BYTES);
+        if (Bytes.readWord(bytes, start + index) != Bytes.readWord(text, index)) {
+          return false;
+        }
+      }
+      return true;
     }
 
     private static long createMask(int byteCount) {
@@ -111,32 +122,36 @@ final class JsonLineScanner {
     valueCount = 0;
     Literal literal = root;
     int position = start;
-    while ((literal = findSuccessor(literal, bytes, position, end)) != null) {
-      int valueStart = position + literal.text.length;
+    while (true) {
+      Literal next = literal.firstSuccessor;
+      if (next == null || !next.matches(bytes, position)) {
+        next = findSuccessor(literal, bytes, position, end);
+        if (next == null) {
+          return false;
+        }
+      }
+      literal = next;
+      int valueStart = position + literal.length;
       if (literal.endsObject) {
         return valueStart == end;
       }
-      position = skipPlainValue(bytes, valueStart);
-      long range;
-      if (position > 0) {
-        int quoteCount = bytes[valueStart] == '"' ? 1 : 0;
-        range = ByteRange.of(valueStart + quoteCount, position - quoteCount);
-      } else {
+      int quoteCount = literal.opensString ? 1 : 0;
+      int valueEnd =
+          literal.opensString ? skipPlainText(bytes, valueStart) : skipNumber(bytes, valueStart);
+      long range = ByteRange.of(valueStart, valueEnd);
+      if (valueEnd == 0) {
         try {
-          range = JsonObject.parseMemberValue(bytes, valueStart, end);
+          range = JsonObject.parseMemberValue(bytes, valueStart - quoteCount, end);
         } catch (IllegalArgumentException _) {
           return false;
         }
-        position =
-            range == ByteRange.ABSENT
-                ? valueStart + "null".length()
-                : ByteRange.getEnd(range) + (bytes[valueStart] == '"' ? 1 : 0);
+        valueEnd = range == ByteRange.ABSENT ? valueStart + NULL_LENGTH : ByteRange.getEnd(range);
       }
+      position = valueEnd + quoteCount;
       if (literal.columnIndexes.length > 0 && !tryAddValue(literal.columnIndexes, range)) {
         return false;
       }
     }
-    return false;
   }
 
   private boolean tryAddValue(int[] indexes, long range) {
@@ -151,21 +166,22 @@ final class JsonLineScanner {
     return true;
   }
 
-  /** Returns the end of a string without escapes or a number without an exponent, or else 0. */
-  private static int skipPlainValue(byte[] bytes, int start) {
-    if (bytes[start] == '"') {
-      for (int index = start + 1; ; index += Long.BYTES) {
-        long word = Bytes.readWord(bytes, index);
-        // Flipping bit 1 moves the quote to 0x20, directly above the control characters.
-        long match =
-            Bytes.matchBelow(word ^ (Bytes.LOW_BITS * 2), 0x21)
-                | Bytes.matchByte(word, (byte) '\\');
-        if (match != 0) {
-          index += Bytes.getMatchIndex(match);
-          return bytes[index] == '"' ? index + 1 : 0;
-        }
+  /** Returns the index of the quote that ends a string without escapes, or else 0. */
+  private static int skipPlainText(byte[] bytes, int start) {
+    for (int index = start; ; index += Long.BYTES) {
+      long word = Bytes.readWord(bytes, index);
+      // Flipping bit 1 moves the quote to 0x20, directly above the control characters.
+      long match =
+          Bytes.matchBelow(word ^ (Bytes.LOW_BITS * 2), 0x21) | Bytes.matchByte(word, (byte) '\\');
+      if (match != 0) {
+        index += Bytes.getMatchIndex(match);
+        return bytes[index] == '"' ? index : 0;
       }
     }
+  }
+
+  /** Returns the end of a number without an exponent, or else 0. */
+  private static int skipNumber(byte[] bytes, int start) {
     int digitsStart = bytes[start] == '-' ? start + 1 : start;
     int end = bytes[digitsStart] == '0' ? digitsStart + 1 : skipDigits(bytes, digitsStart);
     if (end > digitsStart && bytes[end] == '.') {
@@ -187,7 +203,7 @@ final class JsonLineScanner {
 
   private @Nullable Literal findSuccessor(Literal previous, byte[] bytes, int start, int end) {
     for (Literal successor : previous.successors) {
-      if (successor.matches(bytes, start) && bytes[start + successor.text.length] != ' ') {
+      if (successor.matches(bytes, start)) {
         return successor;
       }
     }
@@ -201,7 +217,7 @@ final class JsonLineScanner {
     learnedCount++;
     int length = Math.min(end - start, MAX_LITERAL_BYTES);
     Matcher match = LITERAL.matcher(new String(bytes, start, length, ISO_8859_1));
-    if (!match.lookingAt() || "{".equals(match.group(1)) != (previous.text.length == 0)) {
+    if (!match.lookingAt() || "{".equals(match.group(1)) != (previous.length == 0)) {
       return null;
     }
     byte[] text = match.group().getBytes(ISO_8859_1);
@@ -217,6 +233,7 @@ final class JsonLineScanner {
     }
     previous.successors = Arrays.copyOf(previous.successors, previous.successors.length + 1);
     previous.successors[previous.successors.length - 1] = literal;
-    return literal;
+    previous.firstSuccessor = previous.successors[0];
+    return literal.matches(bytes, start) ? literal : null;
   }
 }

@@ -91,8 +91,11 @@ public final class LineScanner {
     if (quoting == Quoting.IRREGULAR || (usesBackslash && quoting == Quoting.ESCAPED)) {
       return scanRecords(chunk, file, end);
     }
-    long[] delimiters = dialect == Dialect.NONE ? matcher.lineFeeds : matcher.delimiters;
-    index.build(start, matcher.lineFeeds, delimiters, matcher.groupCount);
+    if (dialect == Dialect.NONE) {
+      index.buildLines(start, matcher.lineFeeds, matcher.groupCount);
+    } else {
+      index.build(start, matcher.lineFeeds, matcher.delimiters, matcher.groupCount);
+    }
     boolean hasTsvQuote = file.checksQuotes && matcher.containsByte('"');
     if ((hasTsvQuote && (!hasFileDelimiters || index.hasLineWithFewerFields(file.columnCount)))
         || !index.hasOnlyRecords(chunk, file.filter, hasFileDelimiters)) {

@@ -116,6 +116,25 @@ final class SeparatorIndex {
     boundaryShift = 0;
   }
 
+  /** Like {@link #build} without delimiters. Most groups have at most one line feed. */
+  void buildLines(int start, long[] lineFeeds, int groupCount) {
+    reserveGroups(groupCount);
+    positions[0] = start - 1;
+    int count = 1;
+    for (int group = 0; group < groupCount; group++) {
+      long mask = lineFeeds[group];
+      int index = count;
+      count += Long.bitCount(mask);
+      do {
+        lineBoundaries[index] = index;
+        positions[index++] = start + group * Long.SIZE + Long.numberOfTrailingZeros(mask);
+        mask &= mask - 1;
+      } while (mask != 0);
+    }
+    lineCount = count - 1;
+    boundaryShift = 0;
+  }
+
   private void reserveGroups(int groupCount) {
     int capacity = groupCount * Long.SIZE + 2 * UNROLLED_COUNT;
     if (positions.length < capacity) {

@@ -294,7 +294,6 @@ public final class PythonProgram implements JobProgram {
   private String createShellCommand(TaskContext context, CommandRunner runner, String phase) {
     List<String> command = new ArrayList<>(prepareCommand(context, runner, phase));
     String script = getRuntimeDirectory(context).resolve(FORK_SCRIPT).toString();
-    String executorId = Long.toString(ProcessHandle.current().pid());
     String batchColumns = settings.getValue(BATCH_COLUMNS).orElse("");
     forkServer
         .findDescriptors(
@@ -307,7 +306,6 @@ public final class PythonProgram implements JobProgram {
                 command.get(0),
                 command.get(1),
                 "--serve",
-                executorId,
                 batchColumns))
         .ifPresent(directory -> command.addAll(0, List.of("bash", script, directory)));
     return "exec " + ShellWords.quoteWords(command);

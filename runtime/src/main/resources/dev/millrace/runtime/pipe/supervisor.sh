@@ -72,7 +72,8 @@ set -m
 command_pid=$!
 exec >&-
 (
-  while kill -0 $$ && kill -0 $PPID; do sleep 1; done
+  exec 4<> <(:) # Reading an idle pipe costs less than starting sleep.
+  while kill -0 $$ && kill -0 $PPID; do read -rt 1 <&4 || (($? > 128)) || sleep 1; done
   kill -KILL -- "-$command_pid"
 ) 3>&- &
 watchdog_pid=$!

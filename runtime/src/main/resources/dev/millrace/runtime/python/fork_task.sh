@@ -5,7 +5,7 @@ shift
 if [[ ! $descriptors ]]; then
   # The link to an archive is deleted with the first task's working directory.
   if [[ $1 == [!/]*/* ]]; then set -- "$(cd -P "./${1%%/*}" && pwd)/${1#*/}" "${@:2}"; fi
-  exec "$@"
+  exec "$@" "$$ $(readlink /proc/$$/ns/mnt)"
 fi
 trap : PIPE
 exec 7<&0 8>&1 9>&2 # The task opens these, because the next commands redirect the originals.

@@ -6,7 +6,7 @@ from datetime import date, datetime, timedelta, timezone
 from decimal import Decimal
 from itertools import accumulate
 
-from millrace_codec import convert_numpy_scalar, is_numpy_scalar
+from millrace_codec import convert_key
 from millrace_rows import FieldCheck
 
 INT32 = struct.Struct("<i")
@@ -66,11 +66,10 @@ class PairColumn:
         return ValueError(f"column {self.name} of {'KEY_COLUMNS' if self.is_key else 'AGGREGATES'}: {reason}")
 
     def _convert_value(self, value: object) -> object:
-        if is_numpy_scalar(value):
-            value = convert_numpy_scalar(value)
+        value = convert_key(value)
         if not isinstance(value, self.types) or (self.kind == "DATE" and isinstance(value, datetime)):
             raise ValueError(f"its type is {self.types[0].__name__}, which cannot hold {value!r:.200}")
-        return int.__int__(value) if isinstance(value, int) else Decimal(value) if self.kind == "DECIMAL" else value
+        return int(value) if isinstance(value, int) else Decimal(value) if self.kind == "DECIMAL" else value
 
     def _encode_data(self, values: "list | tuple") -> tuple:
         """Returns the offsets and the values."""

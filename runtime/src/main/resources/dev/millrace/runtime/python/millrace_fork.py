@@ -12,11 +12,11 @@ import os
 import sys
 
 
-def serve_tasks(executor_pid: int) -> None:
+def serve_tasks(script_identity: str) -> None:
     """Returns only in a forked task, with that task's sys.argv."""
     runtime_directory = os.path.dirname(sys.argv[0])
     working_directory = _get_working_directory(sys.argv[0], os.getcwd())
-    if not _is_reusable(executor_pid, runtime_directory, working_directory):
+    if not _is_reusable(script_identity, runtime_directory, working_directory):
         sys.exit(1)
     engine_output = os.dup(1)
     reader, writer = os.pipe()  # Only the script reads replies, whatever a launcher does with stdout.
@@ -40,12 +40,11 @@ def _get_working_directory(runner_path: str, resolved_directory: str) -> str:
     return os.path.join(os.path.dirname(os.path.dirname(runner_path)), os.path.basename(resolved_directory))
 
 
-def _is_reusable(executor_pid: int, runtime_directory: str, working_directory: str) -> bool:
-    """A launcher may have entered a container, and the interpreter may use the first task's files."""
+def _is_reusable(script_identity: str, runtime_directory: str, working_directory: str) -> bool:
+    """A launcher may supervise the interpreter or enter a container, and the interpreter may use the first task's files."""
     paths = [os.path.abspath(path) + "/" for path in (sys.executable, *sys.path[1:])]
     return (
-        os.getsid(0) == os.getsid(executor_pid)
-        and os.path.samefile(f"/proc/{executor_pid}/ns/mnt", "/proc/self/ns/mnt")
+        script_identity == f"{os.getpid()} {os.readlink('/proc/self/ns/mnt')}"
         and os.path.samefile(working_directory, ".")
         and os.path.samefile(sys.path[0], runtime_directory)
         and not any(path.startswith((working_directory + "/", os.getcwd() + "/")) for path in paths)

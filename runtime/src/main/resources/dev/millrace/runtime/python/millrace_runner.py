@@ -2,7 +2,7 @@
 
 Usage: millrace_runner.py JOB_FILE PHASE MAX_BAD_RECORDS BAD_RECORD_EXCEPTIONS HAS_COMBINE
     INPUT_COLUMNS BATCH_COLUMNS PAIR_COLUMNS OUTPUT_COLUMNS ROW_COLUMNS [FRAME_FILE]
-   or: millrace_runner.py --serve EXECUTOR_PID BATCH_COLUMNS
+   or: millrace_runner.py --serve BATCH_COLUMNS SCRIPT_IDENTITY
 
 Both directions carry frames: a type byte, a part count, each part's length and the parts, with
 32-bit little-endian integers. FrameType.java lists the types. With FRAME_FILE, the input comes from
@@ -570,9 +570,9 @@ def main():
     installed_modules = InstalledModules()
     if sys.argv[1] == "--serve":
         installed_modules.add_task_directory(os.path.dirname(get_runtime_directory()))
-        if sys.argv[3]:
+        if sys.argv[2]:
             import millrace_arrow  # noqa: F401
-        serve_tasks(int(sys.argv[2]))
+        serve_tasks(sys.argv[3])
     run_task(installed_modules, *sys.argv[1:])
 
 
