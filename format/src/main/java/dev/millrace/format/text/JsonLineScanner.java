@@ -33,7 +33,8 @@ final class JsonLineScanner {
   private static final int NULL_LENGTH = 4;
 
   private static final Pattern LITERAL =
-      Pattern.compile("[ \t]*+(?:([{,])[ \t]*+\"([^\"\\\\\\x00-\\x1f]*+)\"[ \t]*+:[ \t]*+\"?|(})[ \t]*+)");
+      Pattern.compile(
+          "[ \t]*+(?:([{,])[ \t]*+\"([^\"\\\\\\x00-\\x1f]*+)\"[ \t]*+:[ \t]*+\"?|(})[ \t]*+)");
 
   private static final int[] NO_COLUMNS = {};
 

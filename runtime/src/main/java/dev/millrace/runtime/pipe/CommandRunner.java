@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +41,7 @@ public final class CommandRunner {
   private final Path workingDirectory;
   private final List<Path> links;
   private final InstalledPrograms installedPrograms;
+  private final Map<String, String> instrumentedCommands = new HashMap<>();
   private final FileChecksums scriptChecksums = new FileChecksums();
 
   public CommandRunner(TaskContext context, CommandFiles files) {
@@ -152,10 +154,16 @@ public final class CommandRunner {
       Map<String, String> environment,
       PipeProtocol.Producer producer,
       PipeProtocol.Consumer consumer) {
-    String instrumentedCommand = instrumentCommand(description, command);
+    // A mapper runs for each file. The check after one run precedes the next, unless variables
+    // differ.
+    boolean hasRun = instrumentedCommands.containsKey(command);
+    String instrumentedCommand =
+        instrumentedCommands.computeIfAbsent(command, _ -> instrumentCommand(description, command));
     Path pythonCacheDirectory = Path.of(workingDirectory + ".pycache");
     Map<String, String> variables = createProcessBuilder(List.of(), environment).environment();
-    installedPrograms.checkPrograms(command, variables, workingDirectory);
+    if (!hasRun || command.contains("_input_")) {
+      installedPrograms.checkPrograms(command, variables, workingDirectory);
+    }
     runProcess(
         description, instrumentedCommand, environment, producer, consumer, pythonCacheDirectory);
     AddressLayout.checkInterpreters(description, pythonCacheDirectory);

@@ -39,6 +39,7 @@ public final class InstalledPrograms {
   private static final String ELF_MAGIC = "\u007fELF";
   private static final String FILE_STATE = "unix:dev,ino,size,ctime";
 
+  private final Map<String, ShellSyntax> syntaxByCommand = new HashMap<>();
   private final Map<String, String> versionsByName = new TreeMap<>();
   private final Map<String, Map<String, Object>> statesByName = new HashMap<>();
 
@@ -55,7 +56,7 @@ public final class InstalledPrograms {
   void checkPrograms(String command, Map<String, String> environment, Path workingDirectory) {
     Path directory = workingDirectory;
     for (ShellSyntax.Command simpleCommand :
-        ShellSyntax.parseCommand(command).getSimpleCommands()) {
+        syntaxByCommand.computeIfAbsent(command, ShellSyntax::parseCommand).getSimpleCommands()) {
       String previousWord = "";
       boolean isWrapped = false;
       boolean writesArguments = false;
@@ -64,7 +65,8 @@ public final class InstalledPrograms {
         try {
           Path file = directory.resolve(word);
           Optional<Path> executable = Optional.empty();
-          if (previousWord.matches("cd|pushd") && !word.startsWith("-")) {
+          if ((previousWord.equals("cd") || previousWord.equals("pushd"))
+              && !word.startsWith("-")) {
             directory = file;
           } else if ((previousWord.isEmpty() || isWrapped) && !word.contains("/")) {
             executable = findExecutable(word, environment, workingDirectory);

@@ -299,14 +299,7 @@ public final class PythonProgram implements JobProgram {
         .findDescriptors(
             context,
             runner,
-            List.of(
-                "bash",
-                script,
-                "",
-                command.get(0),
-                command.get(1),
-                "--serve",
-                batchColumns))
+            List.of("bash", script, "", command.get(0), command.get(1), "--serve", batchColumns))
         .ifPresent(directory -> command.addAll(0, List.of("bash", script, directory)));
     return "exec " + ShellWords.quoteWords(command);
   }

@@ -143,12 +143,13 @@ public final class StreamingProgram implements JobProgram {
     boolean isIdentity =
         settings.mapper().matches("((/usr)?/bin/)?cat") && !files.containsFile("cat");
     boolean isPerSplit = isIdentity || hasMode(Mode.MAPPER_PER_SPLIT);
+    Map<String, String> taskEnvironment = createEnvironment(context, true);
     var lines = new MapperInput(context, input, hasMode(Mode.INPUT_OFFSETS), isPerSplit);
     files.runCommands(
         context,
         runner -> {
           for (InputChunk first = lines.startFile(); first != null; first = lines.startFile()) {
-            Map<String, String> environment = createEnvironment(context, true);
+            Map<String, String> environment = new HashMap<>(taskEnvironment);
             if (!isPerSplit) {
               addFileVariables(environment, first, input);
             }
