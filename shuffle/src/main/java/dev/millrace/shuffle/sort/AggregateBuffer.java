@@ -13,8 +13,9 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Folds the lanes of aggregated values in an {@link AggregateTable}, whose rows each have a key
- * entry for the sort. A value that would overflow its row starts another one for the key, and a
+ * Groups records in an {@link AggregateTable}, whose rows each have a key entry for the sort.
+ * Values without lanes are listed, and a row's one lane is then its entry's index. Others are
+ * folded in their row. A value that would overflow its row starts another one for the key, and a
  * key's rows are folded without a limit after the sort.
  *
  * <p>Short loops over a chunk compare each key with the row in its first slot, so their cache
@@ -30,10 +31,13 @@ final class AggregateBuffer implements SortBuffer {
   private static final int FOUND_ROW = -1;
 
   private final KeyEntries entries;
-  private final KeySorter sorter;
+
   private final AggregateTable table;
   private final Aggregates aggregates;
-  private final LaneFolder folder;
+
+  /** Null if values are listed. */
+  private final @Nullable LaneFolder folder;
+
   private final int laneCount;
   private final KeyWords keys = new KeyWords();
 
@@ -54,16 +58,14 @@ final class AggregateBuffer implements SortBuffer {
   @SuppressWarnings("unused") // Written so that the JIT compiler keeps the prefetching loads.
   private long prefetchedSum;
 
-  /** Creates a buffer that uses the arrays of the empty {@code records}. */
-  AggregateBuffer(
-      TaskMemory memory, RecordBuffer records, Aggregates aggregates, int partitionCount) {
+  /** Creates a buffer that lists values if {@code aggregates} has no lanes. */
+  AggregateBuffer(TaskMemory memory, Aggregates aggregates, int partitionCount) {
     this.encodedKey = new RecordBatch(partitionCount, 0);
-    this.entries = records.entries;
-    this.sorter = records.sorter;
     this.aggregates = aggregates;
-    this.folder = LaneFolder.getInstance(aggregates);
-    this.laneCount = aggregates.getLaneCount();
+    this.folder = aggregates.getLaneCount() == 0 ? null : LaneFolder.getInstance(aggregates);
+    this.laneCount = Math.max(1, aggregates.getLaneCount());
     this.table = memory.getWorkspace(AggregateTable.class, () -> new AggregateTable(memory));
+    this.entries = table.entries;
     table.laneCount = laneCount;
     table.wordCount = 1;
   }
@@ -110,12 +112,15 @@ final class AggregateBuffer implements SortBuffer {
 
   @Override
   public SortedRecords sortRecords() {
-    return new FoldedEntries(sorter.sortEntries());
+    int[] order = table.sorter.sortEntries();
+    return folder == null
+        ? table.lists.openRecords(entries, order)
+        : new FoldedEntries(order, folder);
   }
 
   @Override
   public void clear() {
-    entries.clear();
+
     table.clear();
   }
 
@@ -174,7 +179,7 @@ final class AggregateBuffer implements SortBuffer {
       int length = batch.getKeyLength(start + index);
       if (length >= KeyWords.getLongKeyBytes(table.wordCount)) {
         keys.hashes[index] =
-            KeyTable.hashKey(batch.getBytes(), batch.getKeyOffset(start + index), length);
+            KeyWords.hashKey(batch.getBytes(), batch.getKeyOffset(start + index), length);
       }
     }
   }
@@ -220,6 +225,9 @@ final class AggregateBuffer implements SortBuffer {
 
   /** Returns how many of the chunk's records were added before memory was exhausted. */
   private int addValues(RecordBatch batch, long[] lanes, int start, int count) {
+    if (folder == null) {
+      return listValues(batch, start, count);
+    }
     int index = 0;
     while ((index =
             folder.foldMatches(table.rows, rowOffsets, differences, lanes, start, index, count))
@@ -233,6 +241,18 @@ final class AggregateBuffer implements SortBuffer {
       }
     }
     return index;
+  }
+
+  private int listValues(RecordBatch batch, int start, int count) {
+    for (int index = 0; index < count; index++) {
+      int slotIndex = differences[index] == 0 ? FOUND_ROW : findSlot(batch, start + index, index);
+      if ((slotIndex != FOUND_ROW
+              && !tryAddRecord(batch, batch.getLanes(), start + index, index, slotIndex))
+          || !table.lists.tryAddValue((int) table.rows[rowOffsets[index]], batch, start + index)) {
+        return index;
+      }
+    }
+    return count;
   }
 
   /**
@@ -274,14 +294,18 @@ final class AggregateBuffer implements SortBuffer {
                 batch.getPartition(keyIndex),
                 batch.getBytes(),
                 batch.getKeyOffset(keyIndex),
-                batch.getKeyLength(keyIndex),
-                0)
+                batch.getKeyLength(keyIndex))
             == PageArena.NO_ADDRESS) {
       return false;
     }
     int offset = table.addRow((int) keys.hashes[index], slotIndex);
     long[] rows = table.rows;
-    System.arraycopy(lanes, recordIndex * laneCount, rows, offset, laneCount);
+    rowOffsets[index] = offset;
+    if (folder == null) {
+      rows[offset] = entries.getCount() - 1L;
+    } else {
+      System.arraycopy(lanes, recordIndex * laneCount, rows, offset, laneCount);
+    }
     for (int word = 0; word < table.wordCount; word++) {
       rows[offset + laneCount + word] = keys.columns[word][index];
     }
@@ -300,11 +324,13 @@ final class AggregateBuffer implements SortBuffer {
   private final class FoldedEntries extends BufferedRecords {
     private final RecordBatch encoded = new RecordBatch(1, 0);
     private final ValueFolder duplicates = new ValueFolder(aggregates);
+    private final LaneFolder folder;
     private int prefetchedRowEnd;
     private boolean hasValue;
 
-    FoldedEntries(int[] order) {
+    FoldedEntries(int[] order, LaneFolder folder) {
       super(AggregateBuffer.this.entries, order);
+      this.folder = folder;
     }
 
     @Override

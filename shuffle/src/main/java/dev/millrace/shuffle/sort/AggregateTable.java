@@ -33,6 +33,15 @@ final class AggregateTable {
   private static final int MIN_SLOTS_PER_ROW = 3;
   private static final int MAX_ROW_ARRAY_LENGTH = 1 << 30;
 
+  /** An entry takes about 40 bytes in arrays, and a listed value 20: a quarter of the budget. */
+  private static final int BUDGET_BYTES_PER_ENTRY = 256;
+
+  private static final int BUDGET_BYTES_PER_VALUE = 128;
+
+  final KeyEntries entries;
+  final KeySorter sorter;
+  final ListAccumulator lists;
+
   private final TaskMemory memory;
 
   /** Row {@code i + 1} belongs to entry {@code i}. */
@@ -57,6 +66,9 @@ final class AggregateTable {
 
   AggregateTable(TaskMemory memory) {
     this.memory = memory;
+    entries = new KeyEntries(memory, (int) (memory.getBudgetBytes() / BUDGET_BYTES_PER_ENTRY));
+    sorter = new KeySorter(entries);
+    lists = new ListAccumulator(memory, (int) (memory.getBudgetBytes() / BUDGET_BYTES_PER_VALUE));
   }
 
   int getRowOffset(int entryIndex) {
@@ -125,6 +137,8 @@ final class AggregateTable {
   }
 
   void clear() {
+    entries.clear();
+    lists.clear();
     forgetKeys();
     memory.releaseBytes((long) reservedLength * Long.BYTES);
     if ((long) rows.length * Long.BYTES > memory.getMergeBudgetBytes()) {
@@ -179,11 +193,19 @@ final class AggregateTable {
     int mask = grown.length - 1;
     for (int entry = firstIndexedEntry; entry < entryCount; entry++) {
       int index = hashes[entry] & mask;
-      for (int probe = 1; probe < MAX_PROBE_COUNT && grown[index] != EMPTY_SLOT; probe++) {
+      for (int probe = 1;
+          probe < MAX_PROBE_COUNT && !isReplaceable(grown[index], hashes[entry]);
+          probe++) {
         index = (index + 1) & mask;
       }
       grown[index] = (hashes[entry] & ~ROW_MASK) | (entry + 1);
     }
     slots = grown;
+  }
+
+  /** Only a key's latest row may be found, or else listed values would lose their order. */
+  private boolean isReplaceable(int slot, int hash) {
+    return slot == EMPTY_SLOT
+        || ((slot ^ hash) >>> ROW_BITS == 0 && hashes[(slot & ROW_MASK) - 1] == hash);
   }
 }

@@ -5,7 +5,7 @@ import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.shuffle.memory.TaskMemory;
 import dev.millrace.shuffle.segment.MapOutputWriter;
-import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Appends each record as a key entry of its own, so that it is written sequentially and later read
@@ -49,10 +49,14 @@ final class AppendBuffer implements SortBuffer {
 
   /** Returns whether at most one key in 16 repeats. */
   private static boolean hasDistinctKeys(RecordBatch batch) {
-    int[] hashes = new int[batch.getRecordCount()];
-    KeyTable.hashKeys(batch, 0, hashes.length, hashes);
-    return hashes.length >= MIN_SAMPLED_KEY_COUNT
-        && Arrays.stream(hashes).distinct().count() >= hashes.length - hashes.length / 16;
+    int count = batch.getRecordCount();
+    IntStream hashes =
+        IntStream.range(0, count)
+            .map(
+                index ->
+                    KeyWords.hashKey(
+                        batch.getBytes(), batch.getKeyOffset(index), batch.getKeyLength(index)));
+    return count >= MIN_SAMPLED_KEY_COUNT && hashes.distinct().count() >= count - count / 16;
   }
 
   @Override

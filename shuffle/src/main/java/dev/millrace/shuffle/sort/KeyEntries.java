@@ -55,10 +55,6 @@ final class KeyEntries {
     return isIndexedByAddress ? addresses[ordinal] : ordinal;
   }
 
-  static int getPayloadOffset(int address, int keyLength) {
-    return PageArena.getOffset(address) + KEY_OFFSET + keyLength;
-  }
-
   static int getSortKeyLength(byte[] page, int entryOffset) {
     return ByteArrays.getInt(page, entryOffset);
   }
@@ -138,9 +134,9 @@ final class KeyEntries {
     arena.prefetchRanges(prefetchAddresses, 0, end - start);
   }
 
-  /** Appends an entry with an unspecified payload; returns its address, or none if full. */
-  int addEntry(int partition, byte[] key, int keyOffset, int keyLength, int payloadBytes) {
-    int address = allocateEntry(KEY_OFFSET + keyLength + payloadBytes);
+  /** Appends an entry without a payload; returns its address, or none if full. */
+  int addEntry(int partition, byte[] key, int keyOffset, int keyLength) {
+    int address = allocateEntry(KEY_OFFSET + keyLength);
     if (address != PageArena.NO_ADDRESS) {
       writeEntry(address, partition, keyLength, key, keyOffset, keyLength);
     }

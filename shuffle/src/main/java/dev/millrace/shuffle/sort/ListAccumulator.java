@@ -14,8 +14,6 @@ import java.util.Arrays;
  * other handle is negative and holds the length above an address in the arena.
  */
 final class ListAccumulator {
-  /** An entry's payload is its index. */
-  static final int PAYLOAD_BYTES = Integer.BYTES;
 
   private static final int MAX_INLINE_BYTES = 7;
   private static final int INLINE_LENGTH_SHIFT = MAX_INLINE_BYTES * Byte.SIZE;
@@ -39,17 +37,13 @@ final class ListAccumulator {
     this.maxValueCount = maxValueCount;
   }
 
-  /** Adds {@code count} values to their entries; returns how many fitted. */
-  int addValues(PageArena keys, int[] addresses, RecordBatch batch, int start, int count) {
-    for (int index = 0; index < count; index++) {
-      if (!tryStoreValue(batch, start + index)) {
-        return index;
-      }
-      int address = addresses[index];
-      int offset = KeyEntries.getPayloadOffset(address, batch.getKeyLength(start + index));
-      entryIndexes[valueCount++] = ByteArrays.getInt(keys.getPage(address), offset);
+  /** Adds a record's value to an entry, unless memory is exhausted. */
+  boolean tryAddValue(int entryIndex, RecordBatch batch, int recordIndex) {
+    if (!tryStoreValue(batch, recordIndex)) {
+      return false;
     }
-    return count;
+    entryIndexes[valueCount++] = entryIndex;
+    return true;
   }
 
   private boolean tryStoreValue(RecordBatch batch, int recordIndex) {

@@ -21,7 +21,7 @@ public final class RecordCollector implements RecordSink, AutoCloseable {
   private final SpillSet spills;
   private final Aggregates aggregates;
   private final int laneCount;
-  private final RecordBuffer groups;
+
   private final RecordBatch encodedBatch;
   private SortBuffer buffer;
   private boolean isFoldingLanes;
@@ -39,11 +39,7 @@ public final class RecordCollector implements RecordSink, AutoCloseable {
     laneCount = aggregates.getLaneCount();
     isFoldingLanes = laneCount > 0;
     encodedBatch = new RecordBatch(context.getPartitionCount(), 0);
-    groups = memory.getWorkspace(RecordBuffer.class, () -> new RecordBuffer(memory));
-    buffer =
-        isFoldingLanes
-            ? new AggregateBuffer(memory, groups, aggregates, context.getPartitionCount())
-            : groups;
+    buffer = new AggregateBuffer(memory, aggregates, context.getPartitionCount());
   }
 
   @Override
@@ -58,7 +54,7 @@ public final class RecordCollector implements RecordSink, AutoCloseable {
         spillBuffer();
       }
       isFoldingLanes = false;
-      buffer = groups;
+      buffer = new AggregateBuffer(memory, Aggregates.NONE, context.getPartitionCount());
     }
     addBatch(isFoldingLanes || getLaneCount() == 0 ? batch : encodeLanes(batch));
   }
@@ -70,7 +66,7 @@ public final class RecordCollector implements RecordSink, AutoCloseable {
 
   @Override
   public void writeWords(WordBatch batch) {
-    if (buffer instanceof AggregateBuffer rows) {
+    if (isFoldingLanes && buffer instanceof AggregateBuffer rows) {
       hasRecords = true;
       for (int index = 0; (index = rows.addWords(batch, index)) < batch.recordCount; ) {
         spillBuffer();
