@@ -67,6 +67,22 @@ class DecommissionTest {
   }
 
   @Test
+  void aWorkerThatMissesTheRequestToLeaveGetsItWhenItReconnects() {
+    cluster.runFor(1_000);
+    ModelWorker worker = leaving.getFirst();
+    worker.paused = true;
+    cluster.sendRequest(
+        new Request.DrainWorker(ModelCluster.ADMINISTRATOR, worker.id, true, 25_000L));
+    cluster.runFor(100);
+    worker.closeConnection();
+    worker.paused = false;
+
+    cluster.runFor(3_000);
+
+    assertThat(worker.isAlive()).isFalse();
+  }
+
+  @Test
   void aNoticeThatEndsInMidHandoverCostsOnlyReruns() {
     cluster.replicaWriteRate = _ -> 1_000;
     cluster.submitJob(job);

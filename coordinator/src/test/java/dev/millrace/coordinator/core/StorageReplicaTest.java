@@ -8,8 +8,10 @@ import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.model.ModelWorker;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.view.AttemptReason;
+import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.WorkerView;
+import dev.millrace.protocol.message.ShuffleFileInfo;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +111,34 @@ class StorageReplicaTest {
     cluster.runJob(job);
 
     assertThat(listRepeatedMaps()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void survivorsPrefetchEachStoredFileOfALostOrSilentWorkerOnce(boolean isSilent) {
+    cluster.submitJob(job);
+    cluster.runFor(2_500);
+    ModelWorker victim = firstHost.getFirst();
+    List<Integer> expectedMaps =
+        cluster.getTimeline(job).stream()
+            .filter(
+                attempt ->
+                    attempt.workerId().equals(victim.id)
+                        && attempt.state() == AttemptState.SUCCEEDED)
+            .map(AttemptView::taskIndex)
+            .toList();
+    if (isSilent) {
+      victim.paused = true;
+    } else {
+      victim.killProcess();
+    }
+
+    cluster.runFor(1_200);
+
+    assertThat(expectedMaps).isNotEmpty();
+    assertThat(cluster.workers.stream().flatMap(worker -> worker.prefetchedFiles.stream()))
+        .extracting(ShuffleFileInfo::getTaskIndex)
+        .containsExactlyInAnyOrderElementsOf(expectedMaps);
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.millrace.shuffle.segment.CorruptSegmentException;
 import dev.millrace.shuffle.segment.PartitionRange;
 import dev.millrace.shuffle.segment.SegmentIdentity;
 import dev.millrace.shuffle.segment.ShuffleFile;
+import dev.millrace.shuffle.server.ShuffleStatistics.Counter;
 import dev.millrace.shuffle.transport.ShuffleKeys;
 import dev.millrace.shuffle.transport.ShuffleLimits;
 import dev.millrace.storage.IoErrors;
@@ -72,7 +73,7 @@ record FetchHandler(
 
   /** Sends the worker's own files while it downloads those that are in storage. */
   void writeSegments(FetchRequest request, ResponseWriter response) throws IOException {
-    outputs.getStatistics().recordRequest();
+    outputs.getStatistics().addAmount(Counter.REQUESTS, 1);
     requestedRanges.addRange(getRange(request));
     try {
       int[] stored =
@@ -153,7 +154,7 @@ record FetchHandler(
       writeFailedPart(position, failure, isLost, request, response);
       return false;
     }
-    outputs.getStatistics().recordStoragePart();
+    outputs.getStatistics().addAmount(Counter.STORAGE_PARTS, 1);
     return true;
   }
 
@@ -210,7 +211,11 @@ record FetchHandler(
         response.writeRange(file.getChannel(), offset, length);
         offset += length;
       }
-      outputs.getStatistics().recordPart(Math.max(1, info.getMergedMapsCount()), end - offsets[0]);
+      outputs.getStatistics().addAmount(Counter.SERVED_BYTES, end - offsets[0]);
+      outputs
+          .getStatistics()
+          .addAmount(
+              info.getMergedMapsCount() > 1 ? Counter.MERGED_PARTS : Counter.SINGLE_PARTS, 1);
     }
   }
 
@@ -255,7 +260,7 @@ record FetchHandler(
       end = Math.ceilDiv(end, MIN_READ_BYTES) * MIN_READ_BYTES;
     }
     chunkLoader.loadChunk(path, start, (int) (end - start));
-    outputs.getStatistics().recordChunkLoad();
+    outputs.getStatistics().addAmount(Counter.DISK_WAITS, 1);
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.millrace.shuffle.server;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.millrace.format.record.Aggregates;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.protocol.MapFingerprint;
@@ -10,6 +12,7 @@ import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.protocol.message.ShuffleFileInfo;
 import dev.millrace.shuffle.merge.OutputMerger;
 import dev.millrace.shuffle.segment.SegmentEncoding;
+import dev.millrace.shuffle.server.ShuffleStatistics.Counter;
 import dev.millrace.shuffle.transport.Download;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -111,7 +114,10 @@ public final class JobOutputs {
             .whenCompleteAsync(
                 (_, failure) -> {
                   if (failure == null) {
-                    statistics.recordUpload(System.nanoTime() - startNanos);
+                    statistics.addAmount(Counter.UPLOADS, 1);
+                    statistics.addAmount(
+                        Counter.UPLOAD_MILLIS,
+                        NANOSECONDS.toMillis(System.nanoTime() - startNanos));
                   } else {
                     LOG.debug(
                         "Cannot write a replica of job {} to storage",
@@ -163,7 +169,10 @@ public final class JobOutputs {
     }
     try {
       long length = merger.mergeOutputs(mergerInputs, target, isCancelled::get);
-      statistics.recordMerge(length, System.nanoTime() - startNanos);
+      statistics.addAmount(Counter.MERGES, 1);
+      statistics.addAmount(Counter.MERGED_BYTES, length);
+      statistics.addAmount(
+          Counter.MERGE_MILLIS, NANOSECONDS.toMillis(System.nanoTime() - startNanos));
       return length;
     } catch (IOException | RuntimeException | LinkageError e) {
       // Serving the inputs one by one identifies a damaged one. A LinkageError means that a

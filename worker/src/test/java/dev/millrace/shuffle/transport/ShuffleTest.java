@@ -15,6 +15,7 @@ import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.protocol.transport.Frames;
 import dev.millrace.shuffle.client.PartitionFetcher;
 import dev.millrace.shuffle.segment.PartitionRange;
+import dev.millrace.shuffle.server.ShuffleStatistics.Counter;
 import dev.millrace.worker.Fixtures;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -79,7 +80,8 @@ final class ShuffleTest {
           harness.startGroup(new PartitionRange(0, 8)).get()
               + harness.startGroup(new PartitionRange(8, 13)).get();
       assertThat(groupRows.lines().toList().equals(rows)).as("groups give the same rows").isTrue();
-      assertThat(servers.getFirst().outputs().getStatistics().getRequestCount()).isEqualTo(21 + 2);
+      assertThat(servers.getFirst().outputs().getStatistics().getTotal(Counter.REQUESTS))
+          .isEqualTo(21 + 2);
       Comparator<String> byKey = Comparator.comparing(row -> row.substring(0, 5));
       rows.sort(byKey);
       expectedRows.sort(byKey);
@@ -199,8 +201,8 @@ final class ShuffleTest {
           .containsExactlyElementsOf(IntStream.range(0, 20).mapToObj(i -> "key\t" + i).toList());
       assertThat(harness.losses).isEmpty();
       if (damage.equals("none")) {
-        assertThat(server.outputs().getStatistics().getMergedSegmentCount()).isEqualTo(1);
-        assertThat(server.outputs().getStatistics().getSingleSegmentCount()).isEqualTo(16);
+        assertThat(server.outputs().getStatistics().getTotal(Counter.MERGED_PARTS)).isEqualTo(1);
+        assertThat(server.outputs().getStatistics().getTotal(Counter.SINGLE_PARTS)).isEqualTo(16);
       }
     }
   }

@@ -6,9 +6,9 @@ import dev.millrace.coordinator.core.cluster.Resource;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.DurationModel;
-import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.InputLayout;
 import dev.millrace.coordinator.core.graph.ProgressMeter;
+import dev.millrace.coordinator.core.graph.SpeculationGate;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
@@ -18,7 +18,7 @@ import dev.millrace.protocol.message.Heartbeat;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Asks the {@link ExtraWorkGate} for a backup of each attempt that a new one would overtake. */
+/** Asks the {@link SpeculationGate} for a backup of each attempt that a new one would overtake. */
 public final class BackupPolicy {
   /** An executor reports ten times a second, so one that is silent for this long is frozen. */
   public static final long FROZEN_EXECUTOR_MILLIS = 1_000;
@@ -28,14 +28,14 @@ public final class BackupPolicy {
   private final LivenessMonitor liveness;
   private final TaskGraph graph;
 
-  private final ExtraWorkGate gate;
+  private final SpeculationGate gate;
 
   public BackupPolicy(
       LogicalClock clock,
       Cluster cluster,
       LivenessMonitor liveness,
       TaskGraph graph,
-      ExtraWorkGate gate) {
+      SpeculationGate gate) {
     this.clock = clock;
     this.cluster = cluster;
     this.liveness = liveness;
@@ -152,7 +152,7 @@ public final class BackupPolicy {
     }
     // A backup starts only once disks and links are idle, so it hardly waits as its peers did.
     double computeMillis = attempt.getStage().getComputeDurations().estimateMedianMillis(attempt);
-    return ExtraWorkGate.isFaster(
+    return SpeculationGate.isFaster(
         attempt.isFetching() || computeMillis == 0
             ? stepMillis
             : estimateFetchMillis(attempt) / 2 + computeMillis,
@@ -173,7 +173,7 @@ public final class BackupPolicy {
     double remainingMillis =
         current.getProgress().estimateRemainingMillis(clock.getActiveMillis())
             + distance * typicalMillis / getSpeed(current);
-    return ExtraWorkGate.isFaster(
+    return SpeculationGate.isFaster(
         DurationModel.SLOW_FACTOR * (estimateFetchMillis(current) + typicalMillis),
         remainingMillis);
   }

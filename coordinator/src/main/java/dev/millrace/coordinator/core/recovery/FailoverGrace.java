@@ -1,8 +1,8 @@
 package dev.millrace.coordinator.core.recovery;
 
 import dev.millrace.coordinator.core.cluster.Worker;
-import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.SpeculationGate;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.DurableState;
@@ -26,7 +26,7 @@ public final class FailoverGrace {
   private final DurableState state;
   private final LogicalClock clock;
   private final TaskGraph graph;
-  private final ExtraWorkGate gate;
+  private final SpeculationGate gate;
   private final Set<String> absentWorkerIds = new HashSet<>();
   private int returnedWorkerCount;
   private long startMillis = Long.MAX_VALUE;
@@ -37,7 +37,7 @@ public final class FailoverGrace {
       DurableState state,
       LogicalClock clock,
       TaskGraph graph,
-      ExtraWorkGate gate) {
+      SpeculationGate gate) {
     this.config = config;
     this.state = state;
     this.clock = clock;

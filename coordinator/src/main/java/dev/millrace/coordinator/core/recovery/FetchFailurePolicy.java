@@ -6,9 +6,9 @@ import dev.millrace.coordinator.core.cluster.Fault;
 import dev.millrace.coordinator.core.cluster.ReportWindow;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
-import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.ProgressMeter;
+import dev.millrace.coordinator.core.graph.SpeculationGate;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
@@ -62,7 +62,7 @@ public final class FetchFailurePolicy {
   private final Cluster cluster;
   private final TaskGraph graph;
   private final MapOutputTracker catalog;
-  private final ExtraWorkGate gate;
+  private final SpeculationGate gate;
   private long reportCount;
 
   public FetchFailurePolicy(
@@ -70,7 +70,7 @@ public final class FetchFailurePolicy {
       Cluster cluster,
       TaskGraph graph,
       MapOutputTracker catalog,
-      ExtraWorkGate gate) {
+      SpeculationGate gate) {
     this.clock = clock;
     this.cluster = cluster;
     this.graph = graph;

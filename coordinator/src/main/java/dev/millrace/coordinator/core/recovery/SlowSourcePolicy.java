@@ -5,9 +5,9 @@ import dev.millrace.coordinator.core.cluster.LivenessMonitor;
 import dev.millrace.coordinator.core.cluster.Resource;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
-import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.JobWorker;
+import dev.millrace.coordinator.core.graph.SpeculationGate;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Asks the {@link ExtraWorkGate} to rerun the unreplicated maps of a slow or silent worker, if
+ * Asks the {@link SpeculationGate} to rerun the unreplicated maps of a slow or silent worker, if
  * reducers would get them sooner. Fetches go on meanwhile.
  */
 public final class SlowSourcePolicy {
@@ -37,7 +37,7 @@ public final class SlowSourcePolicy {
   private final LivenessMonitor liveness;
   private final TaskGraph graph;
   private final MapOutputTracker catalog;
-  private final ExtraWorkGate gate;
+  private final SpeculationGate gate;
   private final Set<Job> jobsWithSlowSource = new HashSet<>();
 
   public SlowSourcePolicy(
@@ -45,7 +45,7 @@ public final class SlowSourcePolicy {
       LivenessMonitor liveness,
       TaskGraph graph,
       MapOutputTracker catalog,
-      ExtraWorkGate gate) {
+      SpeculationGate gate) {
     this.cluster = cluster;
     this.liveness = liveness;
     this.graph = graph;
@@ -126,6 +126,6 @@ public final class SlowSourcePolicy {
     if (waitMillis > Math.max(MIN_LARGE_GAIN_MILLIS, LARGE_GAIN_FACTOR * alternativeMillis)) {
       return Gain.LARGE;
     }
-    return ExtraWorkGate.isFaster(alternativeMillis, waitMillis) ? Gain.SMALL : Gain.NONE;
+    return SpeculationGate.isFaster(alternativeMillis, waitMillis) ? Gain.SMALL : Gain.NONE;
   }
 }

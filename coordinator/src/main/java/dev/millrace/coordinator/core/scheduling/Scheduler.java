@@ -5,11 +5,11 @@ import dev.millrace.coordinator.core.cluster.HostEstimator;
 import dev.millrace.coordinator.core.cluster.LivenessMonitor;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
-import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.JobListener;
 import dev.millrace.coordinator.core.graph.JobWorker;
 import dev.millrace.coordinator.core.graph.ProgressTracker;
+import dev.millrace.coordinator.core.graph.SpeculationGate;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
@@ -81,7 +81,7 @@ public final class Scheduler {
   private final InventoryAdopter inventories;
   private final FetchFailurePolicy fetchFailures;
   private final DiskSpacePolicy diskSpace;
-  private final ExtraWorkGate gate;
+  private final SpeculationGate gate;
   private final BackupPolicy backups;
   private final SlowSourcePolicy slowSources;
   private final FailoverGrace grace;
@@ -105,7 +105,7 @@ public final class Scheduler {
     estimator = new HostEstimator(clock, cluster);
     graph = new TaskGraph(state.getLeader().getEpoch(), outbox, clock, cluster);
     progress = new ProgressTracker(clock, cluster, estimator, graph);
-    gate = new ExtraWorkGate(clock, cluster, graph);
+    gate = new SpeculationGate(clock, cluster, graph);
     catalog = new MapOutputTracker(state.getLeader().getEpoch(), outbox, clock, cluster, graph);
     unusableWorkers = new UnusableWorkersPolicy(clock, cluster);
     retries = new RetryPolicy(outbox, clock, cluster, graph, unusableWorkers);
@@ -175,11 +175,9 @@ public final class Scheduler {
   }
 
   public void onDrainChanged(String workerId, boolean isDraining, @Nullable Long withinMillis) {
+    membership.updateDepartureRequest(workerId, isDraining, withinMillis);
     Worker worker = cluster.findWorker(workerId);
     if (worker != null) {
-      if (isDraining && withinMillis != null) {
-        worker.requestDeparture(withinMillis);
-      }
       cluster.setDraining(worker, isDraining);
       isPassDue = true;
     }

@@ -22,8 +22,10 @@ import dev.millrace.protocol.message.Refused;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.Registered;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,9 @@ final class WorkerMembership {
 
   /** The last views of workers that were lost and have not returned. */
   private final SequencedMap<String, WorkerView> lostWorkers = new LinkedHashMap<>();
+
+  /** The deadlines of {@code drain --within} that their workers have not acknowledged. */
+  private final Map<String, Long> requestedDepartureMillis = new HashMap<>();
 
   private long lostCount;
 
@@ -105,10 +110,22 @@ final class WorkerMembership {
                     .setClusterId(state.getLeader().getClusterId())
                     .setEpoch(state.getLeader().getEpoch())
                     .setHeartbeatIntervalMillis(liveness.getHeartbeatIntervalMillis())));
+    sendDepartureRequest(worker.getId());
     return worker;
   }
 
+  void updateDepartureRequest(String workerId, boolean isDraining, @Nullable Long withinMillis) {
+    if (!isDraining) {
+      requestedDepartureMillis.remove(workerId);
+    } else if (withinMillis != null) {
+      requestedDepartureMillis.put(
+          workerId, clock.getActiveMillis() + Math.min(withinMillis, Integer.MAX_VALUE));
+      sendDepartureRequest(workerId);
+    }
+  }
+
   void onNotice(Worker worker, Decommission notice) {
+    requestedDepartureMillis.remove(worker.getId());
     cluster.announceDeparture(worker, notice.getRemainingMillis());
     logDeparture(worker);
   }
@@ -194,6 +211,14 @@ final class WorkerMembership {
             "Its worker leaves before it can finish");
         return;
       }
+    }
+  }
+
+  private void sendDepartureRequest(String workerId) {
+    Worker worker = cluster.findWorker(workerId);
+    Long deadlineMillis = requestedDepartureMillis.get(workerId);
+    if (worker != null && deadlineMillis != null) {
+      worker.requestDeparture(Math.max(0, deadlineMillis - clock.getActiveMillis()));
     }
   }
 

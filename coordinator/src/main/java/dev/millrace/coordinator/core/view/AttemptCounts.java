@@ -14,7 +14,7 @@ import java.util.TreeMap;
  * @param backupSlotMillis the part of {@code slotMillis} that speculative attempts took
  * @param localInputBytes what all ended attempts read from a DataNode on their own host
  * @param inputBytesByHost what they read from each DataNode's host
- * @param refusedExtraWork for each reason, the tasks whose backup, rerun or copy it refused
+ * @param refusedExtraWork for each reason, the tasks whose backup or rerun it refused
  */
 public record AttemptCounts(
     long started,

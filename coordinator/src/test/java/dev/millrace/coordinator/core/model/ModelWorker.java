@@ -79,6 +79,8 @@ public final class ModelWorker {
   final ModelPageCache pageCache = new ModelPageCache(disk);
 
   /** A paused worker keeps its connection open, and neither works nor sends. */
+  public final List<ShuffleFileInfo> prefetchedFiles = new ArrayList<>();
+
   public boolean paused;
 
   /** The location entries that came from the coordinator and not from a peer. */
@@ -544,6 +546,8 @@ public final class ModelWorker {
       }
       case WRITE_SHUFFLE_FILE -> startWrite(message.getWriteShuffleFile());
       case DECOMMISSION -> startDecommission(message.getDecommission().getRemainingMillis());
+      case PREFETCH_SHUFFLE_FILES ->
+          prefetchedFiles.addAll(message.getPrefetchShuffleFiles().getFilesList());
       case LOCATION_HINT -> applyHint(message.getLocationHint());
       case LOCATION_DELTA -> applyDelta(message.getLocationDelta());
       case REMOVE_JOB -> {

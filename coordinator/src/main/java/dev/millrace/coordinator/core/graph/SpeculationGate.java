@@ -25,7 +25,7 @@ import java.util.function.BooleanSupplier;
  * output is not lost. It admits such work to idle capacity, within fixed limits, and withdraws it
  * when its cause has gone. See {@code journal/decisions/extra-work.md}.
  */
-public final class ExtraWorkGate {
+public final class SpeculationGate {
   // A smaller gain is scheduling noise.
   private static final double MIN_GAIN_MILLIS = 250;
   private static final double MIN_GAIN_FRACTION = 0.1;
@@ -82,7 +82,7 @@ public final class ExtraWorkGate {
   private final Map<Attempt, BooleanSupplier> backupCauses = new LinkedHashMap<>();
   private final Map<Task, BooleanSupplier> rerunCauses = new LinkedHashMap<>();
 
-  public ExtraWorkGate(LogicalClock clock, Cluster cluster, TaskGraph graph) {
+  public SpeculationGate(LogicalClock clock, Cluster cluster, TaskGraph graph) {
     this.clock = clock;
     this.cluster = cluster;
     this.graph = graph;
