@@ -1,5 +1,6 @@
 package dev.millrace.cli.run;
 
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.parquet.StoredSchema;
 import dev.millrace.format.reader.InputFormat;
 import dev.millrace.format.record.JobSettings;
@@ -80,8 +81,9 @@ record DiffInput(String uri, Map<String, String> typesByName, @Nullable String l
   /** Returns the name of this side's column that a job reads as {@code name}. */
   Optional<String> findColumn(String name, Collection<String> siblings) {
     List<String> names = List.copyOf(typesByName.keySet());
-    List<Field> fields = siblings.stream().map(other -> Field.of(other, Field.Kind.TEXT)).toList();
-    return ColumnNames.listMatches(Field.of(name, Field.Kind.TEXT), fields, names).stream()
+    List<Field> fields =
+        siblings.stream().map(other -> Field.of(other, DataType.Kind.TEXT)).toList();
+    return ColumnNames.listMatches(Field.of(name, DataType.Kind.TEXT), fields, names).stream()
         .findFirst()
         .map(names::get);
   }

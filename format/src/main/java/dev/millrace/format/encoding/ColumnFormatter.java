@@ -126,6 +126,7 @@ public final class ColumnFormatter {
         }
       }
       case VOID, RECORD -> type.components().forEach(this::skipColumn);
+      case ANY -> throw new AssertionError(type);
     }
     return decoder.getPosition();
   }
@@ -159,6 +160,7 @@ public final class ColumnFormatter {
         JsonFormatter.appendValue(type, encoding, false, decoder, json);
         row.appendToken(json.toString());
       }
+      case ANY -> throw new AssertionError(type);
     }
   }
 

@@ -38,7 +38,13 @@ public record DataType(
     OPTIONAL,
     LIST,
     VOID,
-    RECORD
+    RECORD,
+    /** Only for a column that a program reads as the type that the file gives it. */
+    ANY;
+
+    public boolean isNumeric() {
+      return this == INT || this == LONG || this == FLOAT || this == DOUBLE || this == DECIMAL;
+    }
   }
 
   /** Returns the name that {@code @Column} declares, or else the last part of {@link #name}. */

@@ -55,6 +55,7 @@ public final class JsonFormatter {
         }
         json.append('}');
       }
+      case ANY -> throw new AssertionError(type);
     }
   }
 

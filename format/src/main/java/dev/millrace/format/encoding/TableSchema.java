@@ -1,6 +1,6 @@
 package dev.millrace.format.encoding;
 
-import dev.millrace.format.vector.ColumnNames;
+import dev.millrace.table.predicate.ColumnPath;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -56,7 +56,7 @@ public record TableSchema(List<String> names, List<EncodedColumn> columns) {
 
   /** Components of one record are declared together, so only equal names of theirs collide. */
   private static List<Integer> findCollisions(List<String> names, List<EncodedColumn> columns) {
-    List<String> normalized = names.stream().map(ColumnNames::normalizeName).toList();
+    List<String> normalized = names.stream().map(ColumnPath::normalizeName).toList();
     List<String> parents =
         columns.stream()
             .map(column -> column.type().name())

@@ -1,5 +1,6 @@
 package dev.millrace.format.filter;
 
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.filter.ColumnType.Kind;
 import dev.millrace.format.record.FilterCount;
 import dev.millrace.format.record.InputTally;
@@ -217,7 +218,7 @@ public final class InputFilter {
   /** A string, and IS NULL, take the type as which the job reads the column. */
   private Operand createOperand(Leaf leaf) {
     Literal literal = leaf.inferLiteralTypes().literals().stream().findFirst().orElse(null);
-    Field.Kind declared = leaf instanceof Like ? null : findDeclaredKind(leaf.column());
+    DataType.Kind declared = leaf instanceof Like ? null : findDeclaredKind(leaf.column());
     Kind kind =
         switch (literal) {
           case Literal.Numeric _ -> Kind.NUMBER;
@@ -235,8 +236,8 @@ public final class InputFilter {
     return new Operand(leaf.column(), kind);
   }
 
-  private Field.@Nullable Kind findDeclaredKind(ColumnPath path) {
-    Field field = new Field("", Field.Kind.RECORD, false, jobFields);
+  private DataType.@Nullable Kind findDeclaredKind(ColumnPath path) {
+    Field field = new Field("", DataType.Kind.RECORD, false, jobFields);
     for (String name : path.names()) {
       List<String> names = field.children().stream().map(Field::name).toList();
       Optional<String> match = ColumnPath.findMatch(name, names);
@@ -271,11 +272,11 @@ public final class InputFilter {
     return NestedColumn.createField(
         operand.path().names(),
         switch (operand.untypedKind()) {
-          case NUMBER -> Field.Kind.DECIMAL;
-          case TIMESTAMP -> Field.Kind.INSTANT;
-          case BOOLEAN -> Field.Kind.BOOLEAN;
-          case UNTYPED -> Field.Kind.ANY;
-          default -> Field.Kind.TEXT;
+          case NUMBER -> DataType.Kind.DECIMAL;
+          case TIMESTAMP -> DataType.Kind.INSTANT;
+          case BOOLEAN -> DataType.Kind.BOOLEAN;
+          case UNTYPED -> DataType.Kind.ANY;
+          default -> DataType.Kind.TEXT;
         });
   }
 }

@@ -1,5 +1,6 @@
 package dev.millrace.format.filter;
 
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.vector.BatchColumn;
 import dev.millrace.format.vector.Field;
 import java.util.ArrayList;
@@ -22,12 +23,12 @@ public final class NestedColumn {
   }
 
   /** Returns the optional field that reads only the member with the path {@code names}. */
-  public static Field createField(List<String> names, Field.Kind kind) {
+  public static Field createField(List<String> names, DataType.Kind kind) {
     return names.size() == 1
         ? new Field(names.getFirst(), kind, true, List.of())
         : new Field(
             names.getFirst(),
-            Field.Kind.RECORD,
+            DataType.Kind.RECORD,
             true,
             List.of(createField(names.subList(1, names.size()), kind)));
   }

@@ -4,8 +4,8 @@ import dev.millrace.api.Text;
 import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Utf8;
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.vector.ColumnVector;
-import dev.millrace.format.vector.Field;
 import dev.millrace.format.vector.TextColumn;
 import dev.millrace.format.vector.TextDictionary;
 import java.util.Arrays;
@@ -46,9 +46,9 @@ final class BinaryColumn extends TextColumn {
   }
 
   @Override
-  public boolean tryFillVector(Field.Kind kind, int rowCount, ColumnVector vector) {
+  public boolean tryFillVector(DataType.Kind kind, int rowCount, ColumnVector vector) {
     vector.dictionary = reader.textDictionary;
-    return kind == Field.Kind.TEXT && vector.dictionary != null && reader.fillVector(vector);
+    return kind == DataType.Kind.TEXT && vector.dictionary != null && reader.fillVector(vector);
   }
 
   @Override

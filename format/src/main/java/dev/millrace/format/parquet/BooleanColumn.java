@@ -1,7 +1,7 @@
 package dev.millrace.format.parquet;
 
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.vector.ColumnVector;
-import dev.millrace.format.vector.Field;
 import dev.millrace.format.vector.TextSpellings;
 
 /** Booleans. */
@@ -21,8 +21,8 @@ final class BooleanColumn extends ValueColumn {
   }
 
   @Override
-  public boolean tryFillVector(Field.Kind kind, int rowCount, ColumnVector vector) {
-    return kind == Field.Kind.BOOLEAN
+  public boolean tryFillVector(DataType.Kind kind, int rowCount, ColumnVector vector) {
+    return kind == DataType.Kind.BOOLEAN
         && reader.fitsBits(rowCount, 1, false)
         && reader.fillVector(vector);
   }

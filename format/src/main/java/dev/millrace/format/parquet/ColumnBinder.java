@@ -1,5 +1,6 @@
 package dev.millrace.format.parquet;
 
+import dev.millrace.format.encoding.DataType.Kind;
 import dev.millrace.format.filter.ColumnType;
 import dev.millrace.format.filter.Condition;
 import dev.millrace.format.filter.InputFilter;
@@ -8,7 +9,6 @@ import dev.millrace.format.text.JsonColumn;
 import dev.millrace.format.vector.BatchColumn;
 import dev.millrace.format.vector.ColumnNames;
 import dev.millrace.format.vector.Field;
-import dev.millrace.format.vector.Field.Kind;
 import dev.millrace.format.vector.SchemaException;
 import dev.millrace.storage.TableField;
 import dev.millrace.storage.TableFile;

@@ -3,8 +3,8 @@ package dev.millrace.format.parquet;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.Numbers;
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.vector.ColumnVector;
-import dev.millrace.format.vector.Field;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import org.apache.parquet.format.Type;
@@ -27,9 +27,9 @@ final class DecimalColumn extends ValueColumn {
   }
 
   @Override
-  public boolean tryFillVector(Field.Kind kind, int rowCount, ColumnVector vector) {
+  public boolean tryFillVector(DataType.Kind kind, int rowCount, ColumnVector vector) {
     vector.parameter = scale;
-    return kind == Field.Kind.DECIMAL
+    return kind == DataType.Kind.DECIMAL
         && (scale & ~ColumnVector.MAX_SCALE) == 0
         && reader.fillVector(vector)
         && (!isBinary || tryConvertBytes(rowCount, vector));

@@ -1,6 +1,7 @@
 package dev.millrace.format.parquet;
 
 import dev.millrace.api.Text;
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.filter.NestedColumn;
 import dev.millrace.format.vector.BatchColumn;
 import dev.millrace.format.vector.Field;
@@ -112,7 +113,7 @@ final class EqualityDeletes {
       throws SchemaException {
     List<NestedColumn> columns = new ArrayList<>();
     for (List<String> path : paths) {
-      Field field = NestedColumn.createField(path, Field.Kind.ANY);
+      Field field = NestedColumn.createField(path, DataType.Kind.ANY);
       var column = new NestedColumn(binder.bindFields(List.of(field)).getFirst(), path.size());
       BatchColumn leaf = column.getLeaf();
       // The default and any promotion of a dropped column are unknown.

@@ -3,8 +3,8 @@ package dev.millrace.format.parquet;
 import dev.millrace.api.Text;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.vector.ColumnVector;
-import dev.millrace.format.vector.Field;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import org.apache.parquet.format.Type;
@@ -42,8 +42,8 @@ final class FloatingPointColumn extends ValueColumn {
   }
 
   @Override
-  public boolean tryFillVector(Field.Kind kind, int rowCount, ColumnVector vector) {
-    return kind == Field.Kind.DOUBLE && storedType == Type.DOUBLE && reader.fillVector(vector);
+  public boolean tryFillVector(DataType.Kind kind, int rowCount, ColumnVector vector) {
+    return kind == DataType.Kind.DOUBLE && storedType == Type.DOUBLE && reader.fillVector(vector);
   }
 
   /** Widens by the shortest decimal, so that 0.1 is the same double as in a text file. */

@@ -1,7 +1,7 @@
 package dev.millrace.format.parquet;
 
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.vector.ColumnVector;
-import dev.millrace.format.vector.Field;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import org.apache.parquet.format.Type;
@@ -27,7 +27,7 @@ final class IntegerColumn extends ValueColumn {
   }
 
   @Override
-  public boolean tryFillVector(Field.Kind kind, int rowCount, ColumnVector vector) {
+  public boolean tryFillVector(DataType.Kind kind, int rowCount, ColumnVector vector) {
     reader.fillVector(vector);
     return switch (kind) {
       case LONG -> !isUnsigned || reader.fitsBits(rowCount, Long.SIZE - 1, false);

@@ -1,8 +1,8 @@
 package dev.millrace.format.parquet;
 
+import dev.millrace.format.encoding.DataType.Kind;
 import dev.millrace.format.parquet.TemporalColumn.Unit;
 import dev.millrace.format.vector.BatchColumn;
-import dev.millrace.format.vector.Field.Kind;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.parquet.format.ConvertedType;

@@ -1,5 +1,6 @@
 package dev.millrace.format.parquet;
 
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.filter.InputFilter;
 import dev.millrace.format.parquet.ParquetFile.Group;
 import dev.millrace.format.record.FilterCount;
@@ -40,7 +41,8 @@ final class TableDeletes {
 
   private static final Projection POSITION_COLUMNS =
       new Projection(
-          List.of(Field.of("pos", Field.Kind.LONG), Field.of("file_path", Field.Kind.TEXT)), false);
+          List.of(Field.of("pos", DataType.Kind.LONG), Field.of("file_path", DataType.Kind.TEXT)),
+          false);
 
   private final ObjectStore storage;
   private final ParquetFile file;

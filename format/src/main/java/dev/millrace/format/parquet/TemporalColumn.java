@@ -2,8 +2,8 @@ package dev.millrace.format.parquet;
 
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.vector.ColumnVector;
-import dev.millrace.format.vector.Field;
 import dev.millrace.format.vector.TextSpellings;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -84,8 +84,9 @@ final class TemporalColumn extends ValueColumn {
   }
 
   @Override
-  public boolean tryFillVector(Field.Kind kind, int rowCount, ColumnVector vector) {
-    if (unit == Unit.INT96 || kind != (unit == Unit.DAYS ? Field.Kind.DATE : Field.Kind.INSTANT)) {
+  public boolean tryFillVector(DataType.Kind kind, int rowCount, ColumnVector vector) {
+    if (unit == Unit.INT96
+        || kind != (unit == Unit.DAYS ? DataType.Kind.DATE : DataType.Kind.INSTANT)) {
       return false;
     }
     vector.parameter = unit == Unit.NANOS ? 1 : (int) nanosPerUnit;

@@ -1,5 +1,6 @@
 package dev.millrace.format.reader;
 
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.record.InputTally;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.format.text.JsonColumn;
@@ -60,9 +61,9 @@ final class ColumnEvidence {
 
   /** Omits an enum, whose constants are its only texts. */
   private void addSpellings(String name, Field field, BatchColumn column) {
-    if (field.kind() == Field.Kind.LIST && column.getChildCount() > 0) {
+    if (field.kind() == DataType.Kind.LIST && column.getChildCount() > 0) {
       addSpellings(name, field.children().getFirst(), column.getChild(0));
-    } else if (field.kind() == Field.Kind.TEXT && field.constants().isEmpty()) {
+    } else if (field.kind() == DataType.Kind.TEXT && field.constants().isEmpty()) {
       TextSpellings spellings = column.getSpellings();
       tally
           .getSpellings()
@@ -74,7 +75,7 @@ final class ColumnEvidence {
     if (column.getChildCount() == 0) {
       return;
     }
-    if (field.kind() == Field.Kind.LIST) {
+    if (field.kind() == DataType.Kind.LIST) {
       addDescendants(prefix, field.children().getFirst(), column.getChild(0));
     } else {
       addMembers(prefix, field.children(), column);

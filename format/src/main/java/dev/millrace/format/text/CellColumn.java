@@ -1,6 +1,7 @@
 package dev.millrace.format.text;
 
 import dev.millrace.api.Text;
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.record.TextLayout.DecimalSeparator;
 import dev.millrace.format.record.TextLayout.Header;
 import dev.millrace.format.vector.BatchColumn;
@@ -26,11 +27,11 @@ final class CellColumn extends TextColumn {
     this.index = index;
     this.isHyphenNull = isHyphenNull;
     constants = field.constants();
-    isTextField = field.kind() == Field.Kind.TEXT;
+    isTextField = field.kind() == DataType.Kind.TEXT;
     holdsText =
-        (field.kind() == Field.Kind.TEXT && field.constants().isEmpty())
-            || field.kind() == Field.Kind.BYTES
-            || field.kind() == Field.Kind.ANY;
+        (field.kind() == DataType.Kind.TEXT && field.constants().isEmpty())
+            || field.kind() == DataType.Kind.BYTES
+            || field.kind() == DataType.Kind.ANY;
   }
 
   /** A cell holds a list or a record as JSON. */

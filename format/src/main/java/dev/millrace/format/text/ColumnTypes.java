@@ -1,6 +1,7 @@
 package dev.millrace.format.text;
 
 import dev.millrace.api.Text;
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.record.TextLayout.DecimalSeparator;
 import dev.millrace.format.vector.ColumnNames;
 import dev.millrace.format.vector.Field;
@@ -28,9 +29,9 @@ final class ColumnTypes {
   private static final Pattern POINT_FRACTION = Pattern.compile(NO_THOUSANDS + "\\d*\\.\\d+");
   private static final Pattern COMMA_FRACTION = Pattern.compile(NO_THOUSANDS + "[\\d.]+,\\d+");
   private static final Pattern DAY_FIRST_DATE = Pattern.compile("(\\d\\d?\\.){2}\\d{4}(\\D.*)?");
-  private static final Field UNREAD_FIELD = Field.of("", Field.Kind.ANY);
-  private static final Set<Field.Kind> FRACTION_KINDS =
-      Set.of(Field.Kind.FLOAT, Field.Kind.DOUBLE, Field.Kind.DECIMAL);
+  private static final Field UNREAD_FIELD = Field.of("", DataType.Kind.ANY);
+  private static final Set<DataType.Kind> FRACTION_KINDS =
+      Set.of(DataType.Kind.FLOAT, DataType.Kind.DOUBLE, DataType.Kind.DECIMAL);
 
   private final int width;
   private final boolean hasFields;
@@ -47,7 +48,7 @@ final class ColumnTypes {
   ColumnTypes(List<Field> fields, SampleRow header, List<SampleRow> firstRows) {
     width = header.getWidth();
     hasFields = !fields.isEmpty();
-    isTyped = fields.stream().anyMatch(field -> field.kind() != Field.Kind.ANY);
+    isTyped = fields.stream().anyMatch(field -> field.kind() != DataType.Kind.ANY);
     List<String> names = header.listNames();
     rows =
         firstRows.stream()
@@ -105,8 +106,8 @@ final class ColumnTypes {
    * Returns the separator that the first rows show in the columns which the job reads as numbers.
    */
   DecimalSeparator detectDecimalSeparator(char delimiter, boolean hasCrLf) {
-    boolean hasPoint = hasValue(POINT_FRACTION, Field.Kind::isNumeric);
-    if (hasValue(COMMA_FRACTION, Field.Kind::isNumeric)) {
+    boolean hasPoint = hasValue(POINT_FRACTION, DataType.Kind::isNumeric);
+    if (hasValue(COMMA_FRACTION, DataType.Kind::isNumeric)) {
       return delimiter == ';' && !hasPoint ? DecimalSeparator.COMMA : DecimalSeparator.UNKNOWN;
     }
     return !hasPoint && (delimiter == ';' || suggestsComma(hasCrLf))
@@ -119,12 +120,12 @@ final class ColumnTypes {
    * decimal comma. Its text columns count only with CRLF, so that Millrace's own files read back.
    */
   private boolean suggestsComma(boolean hasCrLf) {
-    Predicate<Field.Kind> isEvidence = kind -> kind != Field.Kind.TEXT || hasCrLf;
+    Predicate<DataType.Kind> isEvidence = kind -> kind != DataType.Kind.TEXT || hasCrLf;
     return fieldsByIndex.values().stream().map(Field::kind).anyMatch(FRACTION_KINDS::contains)
         && (hasValue(DAY_FIRST_DATE, isEvidence) || hasValue(COMMA_FRACTION, isEvidence));
   }
 
-  private boolean hasValue(Pattern pattern, Predicate<Field.Kind> kindFilter) {
+  private boolean hasValue(Pattern pattern, Predicate<DataType.Kind> kindFilter) {
     return IntStream.range(0, width)
         .filter(index -> kindFilter.test(fieldsByIndex.getOrDefault(index, UNREAD_FIELD).kind()))
         .boxed()
@@ -154,7 +155,8 @@ final class ColumnTypes {
       return true;
     }
     return switch (field.kind()) {
-      case TEXT, ANY ->
+      case OPTIONAL, VOID -> throw new AssertionError(field);
+      case TEXT, STRING, ENUM, ANY ->
           field.constants().isEmpty()
               || field.constants().stream().anyMatch(value::equalsIgnoreCase);
       case BYTES -> HEXADECIMAL.matcher(value).matches() && value.length() % 2 == 0;

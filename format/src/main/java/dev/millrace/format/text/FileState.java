@@ -2,6 +2,7 @@ package dev.millrace.format.text;
 
 import dev.millrace.api.internal.CsvParser;
 import dev.millrace.api.internal.Utf8;
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.range.StorageFailures;
 import dev.millrace.format.record.InputChunk;
 import dev.millrace.format.record.InputTally;
@@ -127,7 +128,7 @@ final class FileState {
       indexesByName.clear();
     }
     List<Integer> matches =
-        ColumnNames.listMatches(Field.of(name, Field.Kind.TEXT), List.of(), names);
+        ColumnNames.listMatches(Field.of(name, DataType.Kind.TEXT), List.of(), names);
     if (matches.size() != 1) {
       throw new IllegalArgumentException(
           "column \"%s\" %s in the header %s%s"

@@ -8,6 +8,7 @@ import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.JsonObject;
 import dev.millrace.api.internal.Utf8;
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.range.StorageFailures;
 import dev.millrace.format.record.TextLayout.JsonNames;
 import dev.millrace.format.vector.BatchColumn;
@@ -38,7 +39,7 @@ public final class JsonColumn extends TextColumn {
   private final @Nullable String jsonFile;
   private final boolean isTextField;
   private final boolean isOptional;
-  private final Field.Kind kind;
+  private final DataType.Kind kind;
   private final Set<String> inexactNames = new TreeSet<>();
   private final Set<String> shadowedNames = new TreeSet<>();
   private String lastMemberName;
@@ -63,7 +64,7 @@ public final class JsonColumn extends TextColumn {
                     new JsonColumn(
                         child,
                         null,
-                        field.kind() == Field.Kind.LIST ? names : names.getNested(child.name()),
+                        field.kind() == DataType.Kind.LIST ? names : names.getNested(child.name()),
                         jsonFile))
             .toList();
     super(field.name(), children);
@@ -75,7 +76,7 @@ public final class JsonColumn extends TextColumn {
     isOptional = field.isOptional();
     kind = field.kind();
     lastMemberName = field.name();
-    isTextField = field.kind() == Field.Kind.TEXT;
+    isTextField = field.kind() == DataType.Kind.TEXT;
   }
 
   /** Returns {@code text}, or if {@code field} is a list or a record, the column of its JSON. */
@@ -142,7 +143,7 @@ public final class JsonColumn extends TextColumn {
       case FLOAT, DOUBLE -> column.getDouble(0);
       case BOOLEAN -> column.getBoolean(0);
       case INSTANT, DATE -> column.getInstant(0);
-      case TEXT, BYTES, RECORD, LIST, ANY -> column.getText(0);
+      default -> column.getText(0);
     };
   }
 

@@ -4,6 +4,7 @@ import dev.millrace.api.Text;
 import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.JsonObject;
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.record.TextLayout.JsonNames;
 import dev.millrace.format.vector.ColumnNames;
 import dev.millrace.format.vector.Field;
@@ -60,9 +61,9 @@ final class JsonSample {
     byte[] line = TextAccess.getBytes(json);
     int start = TextAccess.getStart(json);
     int end = TextAccess.getEnd(json);
-    if (field.kind() == Field.Kind.RECORD && json.startsWith("{")) {
+    if (field.kind() == DataType.Kind.RECORD && json.startsWith("{")) {
       addObject(line, JsonObject.parse(line, start, end), field.children(), result);
-    } else if (field.kind() == Field.Kind.LIST && json.startsWith("[")) {
+    } else if (field.kind() == DataType.Kind.LIST && json.startsWith("[")) {
       for (long element : JsonObject.parseElements(line, start, end)) {
         addValue(line, element, field.children().getFirst(), result);
       }

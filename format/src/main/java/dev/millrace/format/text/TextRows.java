@@ -2,6 +2,7 @@ package dev.millrace.format.text;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.filter.ColumnBounds;
 import dev.millrace.format.filter.ColumnType;
 import dev.millrace.format.filter.Condition;
@@ -126,7 +127,7 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
             index ->
                 (fields.get(index).nullability() != Field.Nullability.MAY_BE_ABSENT
                         && parent.getChild(index).getPresence() != BatchColumn.Presence.PRESENT)
-                    || (fields.get(index).kind() == Field.Kind.RECORD
+                    || (fields.get(index).kind() == DataType.Kind.RECORD
                         && parent.getChild(index).getPresence() == BatchColumn.Presence.PRESENT
                         && lacksMember(fields.get(index).children(), parent.getChild(index))));
   }
@@ -138,7 +139,7 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
       for (int index = 0; index < fields.size(); index++) {
         Field field = fields.get(index);
         BatchColumn column = parent.getChild(index);
-        if (field.kind() == Field.Kind.RECORD && !column.isNull(row)) {
+        if (field.kind() == DataType.Kind.RECORD && !column.isNull(row)) {
           findMembers(field.children(), column, row);
         }
       }

@@ -1,6 +1,7 @@
 package dev.millrace.format.vector;
 
 import dev.millrace.api.Text;
+import dev.millrace.format.encoding.DataType;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -79,7 +80,7 @@ public abstract class BatchColumn {
    * Assigns the first {@code rowCount} values to {@code vector}, if the getter of {@code kind}
    * would return each that is not null. Otherwise it returns false.
    */
-  public boolean tryFillVector(Field.Kind kind, int rowCount, ColumnVector vector) {
+  public boolean tryFillVector(DataType.Kind kind, int rowCount, ColumnVector vector) {
     return false;
   }
 

@@ -1,6 +1,7 @@
 package dev.millrace.format.vector;
 
 import dev.millrace.api.Text;
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.table.predicate.ColumnPath;
 import dev.millrace.table.predicate.PathPruner;
@@ -87,7 +88,7 @@ public final class ColumnNames {
     var column =
         new ConstantColumn(
             field.name(), value == null ? null : Text.of(value), BatchColumn.Presence.PRESENT);
-    if (value != null && field.kind() == Field.Kind.TEXT) {
+    if (value != null && field.kind() == DataType.Kind.TEXT) {
       column.observeUntypedText(Text.of(value));
     }
     return Optional.of(column);
@@ -99,7 +100,7 @@ public final class ColumnNames {
     if (!nameAndValue[1].equals("NULL")) {
       return false;
     }
-    boolean holdsText = field.kind() == Field.Kind.TEXT || field.kind() == Field.Kind.ANY;
+    boolean holdsText = field.kind() == DataType.Kind.TEXT || field.kind() == DataType.Kind.ANY;
     if (holdsText && nullDirectory == NullDirectory.AMBIGUOUS) {
       throw new SchemaException(
           file.toString(),

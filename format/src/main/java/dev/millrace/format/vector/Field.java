@@ -1,5 +1,6 @@
 package dev.millrace.format.vector;
 
+import dev.millrace.format.encoding.DataType.Kind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -11,6 +12,8 @@ import java.util.stream.Stream;
  * A column that a job reads, and the type as which it reads it.
  *
  * @param name as the job spells it; see {@link ColumnNames}. A list's element has the list's name.
+ * @param kind selects the one getter of {@link BatchColumn} that the program calls. It is TEXT for
+ *     a String and an enum, and never OPTIONAL or VOID.
  * @param children a record's fields, or a list's one element
  * @param constants the names of an enum's constants; empty for other types
  * @param aliases the names that are tried, in order, if no column matches {@code name}
@@ -22,27 +25,6 @@ public record Field(
     List<Field> children,
     List<String> constants,
     List<String> aliases) {
-  /** Selects the one getter of {@link BatchColumn} that the program calls. */
-  public enum Kind {
-    TEXT,
-    BYTES,
-    INT,
-    LONG,
-    FLOAT,
-    DOUBLE,
-    BOOLEAN,
-    DECIMAL,
-    INSTANT,
-    DATE,
-    RECORD,
-    LIST,
-    /** The type that the file gives the value; see {@link BatchColumn#getObject}. */
-    ANY;
-
-    public boolean isNumeric() {
-      return this == INT || this == LONG || this == FLOAT || this == DOUBLE || this == DECIMAL;
-    }
-  }
 
   /** What the job admits in place of a value. */
   public enum Nullability {

@@ -3,6 +3,7 @@ package dev.millrace.format.vector;
 import static dev.millrace.format.record.Loops.hoistNullCheck;
 
 import dev.millrace.api.internal.ByteRange;
+import dev.millrace.format.encoding.DataType;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -162,7 +163,7 @@ public final class RowVectors {
   private static int countColumns(List<Field> fields) {
     int count = 0;
     for (Field field : fields) {
-      count += field.kind() == Field.Kind.RECORD ? countColumns(field.children()) : 1;
+      count += field.kind() == DataType.Kind.RECORD ? countColumns(field.children()) : 1;
     }
     return count;
   }
@@ -173,7 +174,7 @@ public final class RowVectors {
     for (int index = 0; index < children.size() && column < MAX_COLUMN_COUNT; index++) {
       Field field = children.get(index);
       BatchColumn child = parent.getChild(index);
-      if (field.kind() != Field.Kind.RECORD) {
+      if (field.kind() != DataType.Kind.RECORD) {
         bindColumn(field, child, column++, rowCount, prefetchesTexts);
       } else if (child.getChildCount() == field.children().size()) {
         column = bindChildren(field.children(), child, column, rowCount, prefetchesTexts);

@@ -245,7 +245,7 @@ public final class CodecGenerator extends ClassGenerator {
       case INSTANT -> invokeEncoder(code, "writeInstant", Instant.class);
       case OPTIONAL -> writeOptional(code, column.getElementType());
       case LIST -> writeList(code, column.getElementType());
-      case VOID, RECORD -> throw new AssertionError(column);
+      case VOID, RECORD, ANY -> throw new AssertionError(column);
     }
   }
 
@@ -309,6 +309,7 @@ public final class CodecGenerator extends ClassGenerator {
         type.components().forEach(component -> readObject(code, component));
         invokeHandle(code, constructor);
       }
+      case ANY -> throw new AssertionError(type);
     }
     Class<?> unboxed = getUnboxedClass(type.javaClass());
     if (unboxed != type.javaClass() && type.kind() != Kind.VOID) {

@@ -63,25 +63,15 @@ public final class RecordFactoryGenerator extends ClassGenerator {
    * @throws IllegalArgumentException if no column can hold the type
    */
   public static Field describeField(DataType type) {
-    Field.Kind kind =
+    DataType.Kind kind =
         switch (type.kind()) {
-          case TEXT, STRING, ENUM -> Field.Kind.TEXT;
-          case BYTES -> Field.Kind.BYTES;
-          case INT -> Field.Kind.INT;
-          case LONG -> Field.Kind.LONG;
-          case FLOAT -> Field.Kind.FLOAT;
-          case DOUBLE -> Field.Kind.DOUBLE;
-          case BOOLEAN -> Field.Kind.BOOLEAN;
-          case DECIMAL -> Field.Kind.DECIMAL;
-          case INSTANT -> Field.Kind.INSTANT;
-          case DATE -> Field.Kind.DATE;
-          case LIST -> Field.Kind.LIST;
-          case RECORD -> Field.Kind.RECORD;
+          case TEXT, STRING, ENUM -> DataType.Kind.TEXT;
           case OPTIONAL -> null;
           case VOID -> throw new IllegalArgumentException(type.name() + " cannot be Void");
+          default -> type.kind();
         };
     for (DataType component : type.components()) {
-      if (kind == Field.Kind.RECORD
+      if (kind == DataType.Kind.RECORD
           && mayBeAbsent(component)
           && component.kind() != DataType.Kind.OPTIONAL) {
         throw new IllegalArgumentException(
@@ -104,8 +94,8 @@ public final class RecordFactoryGenerator extends ClassGenerator {
           type.findAnnotation(Column.class)
               .map(column -> List.of(column.aliases()))
               .orElse(List.of());
-      Field.Kind storedKind =
-          findEpochUnit(type).isPresent() && kind != Field.Kind.LIST ? Field.Kind.LONG : kind;
+      DataType.Kind storedKind =
+          findEpochUnit(type).isPresent() && kind != DataType.Kind.LIST ? DataType.Kind.LONG : kind;
       return new Field(
           type.getSimpleName(), storedKind, Nullability.REQUIRED, children, constants, aliases);
     }
@@ -257,7 +247,7 @@ public final class RecordFactoryGenerator extends ClassGenerator {
       case ENUM -> readConstant(code, type, column);
       case LIST -> readList(code, type, column);
       case RECORD -> readRecord(code, type, column);
-      case OPTIONAL, VOID -> throw new AssertionError(type);
+      case OPTIONAL, VOID, ANY -> throw new AssertionError(type);
     }
     Class<?> unboxed = getUnboxedClass(type.javaClass());
     if (unboxed != type.javaClass()) {

@@ -115,7 +115,7 @@ final class AggregateResolver {
           case INSTANT -> ColumnType.INSTANT;
           case DECIMAL -> ColumnType.DECIMAL;
           case TEXT, STRING, BYTES -> ColumnType.BYTES;
-          case OPTIONAL, LIST, VOID, RECORD ->
+          case OPTIONAL, LIST, VOID, RECORD, ANY ->
               throw new IllegalArgumentException(
                   "@Min and @Max need a scalar, but " + describeType(column));
         };

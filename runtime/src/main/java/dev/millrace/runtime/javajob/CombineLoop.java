@@ -20,7 +20,11 @@ final class CombineLoop implements Runnable, Consumer<Object> {
   private final RecordBatch batch;
   private int partition;
 
-  CombineLoop(JobInstance instance, SortedRecords input, RecordSink sink) {
+  CombineLoop(
+      JobInstance instance,
+      SortedRecords input,
+      RecordSink sink,
+      ClassCopy<ValuesFactory> groupValues) {
     this.job = instance.getReducer();
     this.code = instance.code;
     this.context = instance.context;
@@ -28,7 +32,7 @@ final class CombineLoop implements Runnable, Consumer<Object> {
     this.input = input;
     this.sink = sink;
     this.cursor = new GroupCursor(guard, input, code, false);
-    this.valuesFactory = code.groupValues.createInstance(cursor, code.valueCodec);
+    this.valuesFactory = groupValues.createInstance(cursor, code.valueCodec);
     this.batch = new RecordBatch(context.getPartitionCount(), 0);
   }
 

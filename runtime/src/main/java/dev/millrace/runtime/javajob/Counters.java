@@ -35,9 +35,7 @@ final class Counters {
       try {
         total = Math.addExact(total, amount);
       } catch (ArithmeticException _) {
-        TaskFailure failure = TaskFailure.forCounterOverflow(name);
-        guard.recordFailure(failure);
-        throw failure;
+        throw guard.recordFailure(TaskFailure.forCounterOverflow(name));
       }
     }
   }
@@ -56,8 +54,7 @@ final class Counters {
     try {
       TaskCounters.checkNewCounter(name, counters.size());
     } catch (TaskFailure failure) {
-      guard.recordFailure(failure);
-      throw failure;
+      throw guard.recordFailure(failure);
     }
     var counter = new RevertibleCounter(name);
     counters.put(name, counter);

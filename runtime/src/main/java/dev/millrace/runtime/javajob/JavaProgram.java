@@ -31,6 +31,7 @@ final class JavaProgram implements JobProgram {
           TaskFailure.Kind.WORKER_FAULT,
           TaskFailure.Kind.CANCELLED);
 
+  private final JobLoops loops;
   private final JobCode code;
   private final JobParameters parameters;
   private final SideFiles sideFiles;
@@ -38,8 +39,9 @@ final class JavaProgram implements JobProgram {
   /** Keeps the filter, which is otherwise only weakly reachable, between this program's tasks. */
   private @Nullable KeyFilter keyFilter;
 
-  JavaProgram(JobCode code, JobParameters parameters, SideFiles sideFiles) {
-    this.code = code;
+  JavaProgram(JobLoops loops, JobParameters parameters, SideFiles sideFiles) {
+    this.loops = loops;
+    this.code = loops.code;
     this.parameters = parameters;
     this.sideFiles = sideFiles;
   }
@@ -61,7 +63,7 @@ final class JavaProgram implements JobProgram {
 
   private void mapSplit(TaskContext context, InputSource input, RecordSink output) {
     runInstance(
-        context, Phase.MAP, instance -> code.mapLoop.createInstance(instance, input, output));
+        context, Phase.MAP, instance -> loops.mapLoop.createInstance(instance, input, output));
   }
 
   @Override
@@ -99,7 +101,7 @@ final class JavaProgram implements JobProgram {
     runInstance(
         context,
         Phase.COMBINE,
-        instance -> code.combineLoop.createInstance(instance, input, output));
+        instance -> loops.combineLoop.createInstance(instance, input, output, loops.groupValues));
   }
 
   @Override
@@ -126,7 +128,7 @@ final class JavaProgram implements JobProgram {
         instance ->
             !code.jobClass.hasReduce() && !getAggregates().isEmpty()
                 ? new AggregateLoop(instance, input, output)
-                : code.reduceLoop.createInstance(instance, records, output));
+                : loops.reduceLoop.createInstance(instance, records, output, loops.groupValues));
   }
 
   @Override

@@ -32,7 +32,7 @@ public final class JavaProgramLoader {
   private static final int MAX_CACHED_JOB_COUNT = 64;
 
   /** Keyed by the job's class name and the jar's content; the most recently used entry is last. */
-  private final SequencedMap<Map.Entry<String, ByteBuffer>, JobCode> cachedCode =
+  private final SequencedMap<Map.Entry<String, ByteBuffer>, JobLoops> cachedCode =
       new LinkedHashMap<>();
 
   /** Keyed by the jar's content; the oldest entry is first. */
@@ -101,7 +101,7 @@ public final class JavaProgramLoader {
   /** Returns the program of one of the engine's own classes, which keeps no state. */
   public static JobProgram wrapClass(Class<?> jobClass, Path artifactDirectory) {
     return new JavaProgram(
-        new JobCode(JobClass.inspect(jobClass), false),
+        new JobLoops(new JobCode(JobClass.inspect(jobClass), false)),
         new JobParameters(Map.of()),
         new SideFiles(artifactDirectory));
   }
@@ -121,8 +121,8 @@ public final class JavaProgramLoader {
           JobClassPath.forJars(jars, className), className, true, parameters, artifactDirectory);
     }
     var key = Map.entry(className, ByteBuffer.wrap(Files.readAllBytes(jar)));
-    JobCode code = cachedCode.get(key);
-    if (code == null) {
+    JobLoops loops = cachedCode.get(key);
+    if (loops == null) {
       JarClasses classes = JarClasses.readJar(jar, _ -> true);
       var analysis = new StateAnalysis(classes);
       boolean mayRetainViews = analysis.mayRetainViews(className);
@@ -140,17 +140,17 @@ public final class JavaProgramLoader {
               : new JobClassLoader(List.of(jar));
       // The jar is deleted with its job, so the cached loader must never need it again.
       try (loader) {
-        code = JobLoading.loadCode(loader, className, mayRetainViews);
+        loops = new JobLoops(JobLoading.loadCode(loader, className, mayRetainViews));
         for (String name : classes.getBinaryNames()) {
           loader.loadClass(name);
         }
       }
     }
-    cachedCode.putLast(key, code);
+    cachedCode.putLast(key, loops);
     if (cachedCode.size() > MAX_CACHED_JOB_COUNT) {
       cachedCode.pollFirstEntry();
     }
-    return new JavaProgram(code, new JobParameters(parameters), new SideFiles(artifactDirectory));
+    return new JavaProgram(loops, new JobParameters(parameters), new SideFiles(artifactDirectory));
   }
 
   private boolean needsRewriting(ClassModel model) {

@@ -11,9 +11,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The classes that are loaded, generated and copied for one job class. Holds no data of any job.
- */
+/** The classes that are loaded and generated for one job class. Holds no data of any job. */
 final class JobCode {
   final JobClass jobClass;
 
@@ -27,11 +25,6 @@ final class JobCode {
 
   private final Map<Encoding, Codec> referenceCodecs = new ConcurrentHashMap<>();
   final Map<Class<?>, Codec> outputCodecs = new ConcurrentHashMap<>();
-  final ClassCopy<Runnable> mapLoop = new ClassCopy<>(Runnable.class, MapLoop.class);
-  final ClassCopy<Runnable> combineLoop = new ClassCopy<>(Runnable.class, CombineLoop.class);
-  final ClassCopy<Runnable> reduceLoop = new ClassCopy<>(Runnable.class, ReduceLoop.class);
-  final ClassCopy<ValuesFactory> groupValues =
-      new ClassCopy<>(ValuesFactory.class, GroupValues.class);
 
   private @Nullable KeyPacker keyPacker;
 

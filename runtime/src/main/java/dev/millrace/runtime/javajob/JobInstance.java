@@ -186,9 +186,7 @@ final class JobInstance implements JobContext {
     try {
       return sideFiles.loadFile(name, parser);
     } catch (Exception exception) {
-      TaskFailure failure = guard.toFailure("Cannot parse side file " + name, exception);
-      guard.recordFailure(failure);
-      throw failure;
+      throw guard.recordFailure(guard.toFailure("Cannot parse side file " + name, exception));
     }
   }
 
@@ -206,8 +204,7 @@ final class JobInstance implements JobContext {
       guard.resumeInterrupt();
       return lookup;
     } catch (TaskFailure failure) {
-      guard.recordFailure(failure);
-      throw failure;
+      throw guard.recordFailure(failure);
     }
   }
 }

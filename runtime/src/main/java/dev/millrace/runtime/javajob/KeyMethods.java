@@ -230,9 +230,7 @@ final class KeyMethods {
 
   /** Records the failure, because the caller of a lookup may catch it. */
   private TaskFailure failTask(String summary, Throwable thrown) {
-    TaskFailure failure = guard.toFailure(summary, thrown);
-    guard.recordFailure(failure);
-    return failure;
+    return guard.recordFailure(guard.toFailure(summary, thrown));
   }
 
   private TaskFailure failTask(Difference pair, String problem, Object first, Object second) {

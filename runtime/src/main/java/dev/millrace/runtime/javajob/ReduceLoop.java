@@ -40,7 +40,11 @@ final class ReduceLoop implements Runnable, Output {
 
   private boolean isKeyFormatted;
 
-  ReduceLoop(JobInstance instance, SortedRecords input, RowSink output) {
+  ReduceLoop(
+      JobInstance instance,
+      SortedRecords input,
+      RowSink output,
+      ClassCopy<ValuesFactory> groupValues) {
     JobCode code = instance.code;
     this.job = instance.getReducer();
     this.context = instance.context;
@@ -51,7 +55,7 @@ final class ReduceLoop implements Runnable, Output {
     this.sink = Objects.requireNonNullElse(ResultSink.findRowSink(output), output);
     this.rows = new RowBuffer(instance.context);
     this.cursor = new GroupCursor(guard, input, code, true);
-    this.valuesFactory = code.groupValues.createInstance(cursor, code.valueCodec);
+    this.valuesFactory = groupValues.createInstance(cursor, code.valueCodec);
     this.formatter = new ObjectFormatter(code.outputCodecs);
     this.tableOutput =
         this.sink instanceof TableSink table
@@ -184,8 +188,6 @@ final class ReduceLoop implements Runnable, Output {
   }
 
   private TaskFailure failRow(String quotedKey, IllegalArgumentException exception) {
-    TaskFailure failure = UserErrors.createRowFailure(quotedKey, exception);
-    guard.recordFailure(failure);
-    return failure;
+    return guard.recordFailure(UserErrors.createRowFailure(quotedKey, exception));
   }
 }

@@ -198,7 +198,7 @@ final class ReloadingProgram implements JobProgram {
     System.setProperties(jobProperties); // Loading runs initializers.
     try {
       JobCode code = JobLoading.loadCode(loader, className, mayRetainViews);
-      return new JavaProgram(code, parameters, sideFiles);
+      return new JavaProgram(new JobLoops(code), parameters, sideFiles);
     } finally {
       System.setProperties(engineProperties);
     }

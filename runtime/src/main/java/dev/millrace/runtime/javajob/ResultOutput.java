@@ -121,9 +121,8 @@ final class ResultOutput implements Output {
       batch.commitRecord(keyEnd, codec.encode(value, batch, keyEnd));
     } catch (RuntimeException exception) {
       // User code may catch it, and the record would be lost.
-      TaskFailure failure = UserErrors.createRowFailure(cursor.describeKey(), exception);
-      instance.guard.recordFailure(failure);
-      throw failure;
+      throw instance.guard.recordFailure(
+          UserErrors.createRowFailure(cursor.describeKey(), exception));
     }
     flushIfFull();
   }

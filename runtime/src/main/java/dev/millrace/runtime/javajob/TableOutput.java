@@ -6,7 +6,6 @@ import dev.millrace.format.encoding.ColumnFormatter;
 import dev.millrace.format.encoding.EncodedRow;
 import dev.millrace.format.encoding.Encoding;
 import dev.millrace.format.record.RecordBatch;
-import dev.millrace.format.record.TaskFailure;
 import dev.millrace.runtime.codec.ObjectFormatter;
 import dev.millrace.runtime.codec.TableSink;
 import org.jspecify.annotations.Nullable;
@@ -90,9 +89,8 @@ final class TableOutput implements Output {
       }
       sink.writeRow(row);
     } catch (IllegalArgumentException exception) {
-      TaskFailure failure = UserErrors.createRowFailure(cursor.describeKey(), exception);
-      instance.guard.recordFailure(failure);
-      throw failure;
+      throw instance.guard.recordFailure(
+          UserErrors.createRowFailure(cursor.describeKey(), exception));
     } catch (RuntimeException | Error thrown) {
       instance.guard.recordFailure(thrown);
       throw thrown;

@@ -66,16 +66,16 @@ final class TaskGuard {
 
   /** Records a failure, and returns it for the caller to throw. */
   TaskFailure failTask(TaskFailure.Kind kind, String message) {
-    var created = new TaskFailure(kind, message);
-    recordFailure(created);
-    return created;
+    return recordFailure(new TaskFailure(kind, message));
   }
 
-  synchronized void recordFailure(Throwable thrown) {
+  /** Returns {@code thrown}, for the caller to throw. */
+  synchronized <T extends Throwable> T recordFailure(T thrown) {
     permittedThread = null;
     if (failure == null) {
       failure = thrown;
     }
+    return thrown;
   }
 
   void throwIfFailed() {

@@ -1,5 +1,6 @@
 package dev.millrace.runtime.python;
 
+import dev.millrace.format.encoding.DataType.Kind;
 import dev.millrace.format.encoding.Decoder;
 import dev.millrace.format.encoding.Encoders;
 import dev.millrace.format.encoding.Lanes;
@@ -7,7 +8,6 @@ import dev.millrace.format.record.Aggregates.Column;
 import dev.millrace.format.record.Aggregates.ColumnType;
 import dev.millrace.format.record.Aggregates.Operator;
 import dev.millrace.format.record.RecordBatch;
-import dev.millrace.format.vector.Field.Kind;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;

@@ -1,5 +1,6 @@
 package dev.millrace.runtime.python;
 
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.vector.BatchColumn;
 import dev.millrace.format.vector.Field;
 import dev.millrace.format.vector.RowBatch;
@@ -34,7 +35,7 @@ final class RowEncoder {
     this.fields = fields;
     this.names = fields.stream().map(Field::name).toList();
     this.includesStoredText = includesStoredText;
-    isUntyped = fields.stream().allMatch(field -> field.kind() == Field.Kind.ANY);
+    isUntyped = fields.stream().allMatch(field -> field.kind() == DataType.Kind.ANY);
   }
 
   /** Returns the batch that the next {@link #encodeBatch} must continue, if there is one. */
@@ -94,6 +95,7 @@ final class RowEncoder {
       case INSTANT -> column.getInstant(row);
       case DATE -> column.getDate(row);
       case RECORD, LIST, ANY -> column.getObject(row);
+      case STRING, ENUM, OPTIONAL, VOID -> throw new AssertionError(field);
     };
   }
 }

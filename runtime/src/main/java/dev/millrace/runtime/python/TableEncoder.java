@@ -2,6 +2,7 @@ package dev.millrace.runtime.python;
 
 import dev.millrace.api.Text;
 import dev.millrace.api.TextAccess;
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.record.BadRecords;
 import dev.millrace.format.record.InputSource;
 import dev.millrace.format.record.TaskContext;
@@ -124,8 +125,8 @@ final class TableEncoder {
     Buffers(Field field, String declaration) {
       this.field = field;
       String[] words = declaration.split("[, ]", 4);
-      boolean isDecimal = field.kind() == Field.Kind.DECIMAL;
-      boolean isText = field.kind() == Field.Kind.TEXT || field.kind() == Field.Kind.BYTES;
+      boolean isDecimal = field.kind() == DataType.Kind.DECIMAL;
+      boolean isText = field.kind() == DataType.Kind.TEXT || field.kind() == DataType.Kind.BYTES;
       precision = isDecimal ? Integer.parseInt(words[1]) : 0;
       scale = isDecimal ? Integer.parseInt(words[2]) : 0;
       width = isText ? 0 : isDecimal ? 2 * Long.BYTES : Long.BYTES;

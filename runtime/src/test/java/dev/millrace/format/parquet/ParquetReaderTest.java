@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.api.Text;
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.parquet.FixtureRows.Row;
 import dev.millrace.format.vector.BatchColumn;
 import dev.millrace.format.vector.Field;
@@ -223,7 +224,7 @@ final class ParquetReaderTest {
   void untypedFieldsHaveTheTypesOfTheFile() throws IOException {
     List<Field> fields =
         Stream.of("price", "tags", "position", "paths", "attributes")
-            .map(name -> Field.of(name, Field.Kind.ANY))
+            .map(name -> Field.of(name, DataType.Kind.ANY))
             .toList();
     try (var reader =
         ParquetReader.open(
@@ -278,7 +279,7 @@ final class ParquetReaderTest {
     "userid, LONG, the column userid is ambiguous",
     "cost, LONG, 'it has no column cost; its columns are uint32, uint64,'",
   })
-  void convertsExactlyOrNamesTheProblem(String name, Field.Kind kind, String expected)
+  void convertsExactlyOrNamesTheProblem(String name, DataType.Kind kind, String expected)
       throws IOException {
     InputFile file = copyFixture("types");
     var projection = new Projection(List.of(Field.of(name, kind)), false);
@@ -426,7 +427,7 @@ final class ParquetReaderTest {
     byte[] original = readResource(name);
     List<Field> fields =
         Stream.of("id", "name", "big_number", "is_click", "tags", "paths")
-            .map(column -> new Field(column, Field.Kind.ANY, true, List.of()))
+            .map(column -> new Field(column, DataType.Kind.ANY, true, List.of()))
             .toList();
     var random = new SplittableRandom(1);
     int refusedCount = 0;
@@ -445,7 +446,7 @@ final class ParquetReaderTest {
     assertThat(refusedCount).isPositive();
   }
 
-  private static Object readFirstValue(BatchColumn column, Field.Kind kind) {
+  private static Object readFirstValue(BatchColumn column, DataType.Kind kind) {
     return switch (kind) {
       case TEXT -> column.getText(0);
       case BYTES -> HexFormat.of().formatHex(column.getBytes(0));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.filter.NestedColumn;
 import dev.millrace.format.reader.ColumnCheck;
 import dev.millrace.format.vector.Field;
@@ -22,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What SQL leaves open: bad records, untyped text, directories and refusals. */
 class PredicateRulesTest {
-  private static final List<Field> FIELDS = List.of(Field.of("rowId", Field.Kind.LONG));
+  private static final List<Field> FIELDS = List.of(Field.of("rowId", DataType.Kind.LONG));
 
   @TempDir Path directory;
 
@@ -101,7 +102,7 @@ class PredicateRulesTest {
               .formatted(day, partition, format));
     }
     String predicate = "dt = '2027-01-05' OR row_id = 44";
-    List<Field> withDay = List.of(FIELDS.getFirst(), Field.of("dt", Field.Kind.TEXT));
+    List<Field> withDay = List.of(FIELDS.getFirst(), Field.of("dt", DataType.Kind.TEXT));
 
     assertThat(readRows("", predicate)).containsExactly("44", "54", "55");
     for (String pruning : List.of("TRUE", "dt = '2027-01-05'")) {
@@ -142,7 +143,7 @@ class PredicateRulesTest {
     List<InputFile> files = FilterFixture.pinFiles(directory, "TRUE");
 
     for (String name : List.of("zone", "zon")) {
-      Field field = NestedColumn.createField(List.of("geo", name), Field.Kind.LONG);
+      Field field = NestedColumn.createField(List.of("geo", name), DataType.Kind.LONG);
       assertThat(fixture.readRows(files, "row_id = 1", List.of(field))).containsExactly("null");
     }
     assertThat(fixture.tally.getColumnPresence())
@@ -170,13 +171,13 @@ class PredicateRulesTest {
             fixture.readRows(
                 FilterFixture.pinFiles(directory, "row_id = '9'"),
                 "row_id = '9'",
-                List.of(FIELDS.getFirst(), Field.of("code", Field.Kind.TEXT))))
+                List.of(FIELDS.getFirst(), Field.of("code", DataType.Kind.TEXT))))
         .containsExactly("09 9");
     assertThat(
             fixture.readRows(
                 FilterFixture.pinFiles(directory, "TRUE"),
                 "code < '10'",
-                List.of(Field.of("code", Field.Kind.TEXT))))
+                List.of(Field.of("code", DataType.Kind.TEXT))))
         .singleElement()
         .asString()
         .contains("another order as texts than as numbers");

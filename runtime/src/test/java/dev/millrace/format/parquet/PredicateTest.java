@@ -3,6 +3,7 @@ package dev.millrace.format.parquet;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.vector.Field;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -35,7 +36,9 @@ class PredicateTest {
           "id small big u32 u64 single wide price total name flag dt ts token geo.zone".split(" "));
   private static final List<String> OPERATORS = List.of("=", "<>", "<", "<=", ">", ">=");
   private static final List<Field> FIELDS =
-      List.of(Field.of("id", Field.Kind.LONG), new Field("tags", Field.Kind.ANY, true, List.of()));
+      List.of(
+          Field.of("id", DataType.Kind.LONG),
+          new Field("tags", DataType.Kind.ANY, true, List.of()));
 
   @TempDir Path directory;
 

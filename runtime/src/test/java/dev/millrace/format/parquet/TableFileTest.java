@@ -3,6 +3,7 @@ package dev.millrace.format.parquet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.vector.Field;
 import dev.millrace.storage.DeleteFile;
 import dev.millrace.storage.InputFile;
@@ -234,7 +235,7 @@ class TableFileTest {
                 file.path(), file.fileId(), file.length(), file.modificationTimeNanos(), table)),
         predicate,
         table.schema().stream()
-            .map(field -> new Field(field.name(), Field.Kind.ANY, true, List.of()))
+            .map(field -> new Field(field.name(), DataType.Kind.ANY, true, List.of()))
             .toList());
   }
 

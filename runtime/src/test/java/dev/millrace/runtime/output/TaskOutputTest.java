@@ -15,6 +15,7 @@ import dev.millrace.api.Output;
 import dev.millrace.api.Sum;
 import dev.millrace.api.Text;
 import dev.millrace.api.internal.ByteRange;
+import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.parquet.FixtureRows.Row;
 import dev.millrace.format.parquet.ParquetFixture;
 import dev.millrace.format.parquet.ParquetReader;
@@ -233,10 +234,10 @@ final class TaskOutputTest {
   @Test
   void parquetBatchHoldsFewListElementsOrOneRow() throws IOException {
     String input = "30000\n0\n3\n8192\n" + "700\n".repeat(100);
-    var element = Field.of("tags", Field.Kind.TEXT);
+    var element = Field.of("tags", DataType.Kind.TEXT);
     List<List<String>> rows = new ArrayList<>();
     try (var reader =
-        openTags(input, new Field("tags", Field.Kind.LIST, false, List.of(element)))) {
+        openTags(input, new Field("tags", DataType.Kind.LIST, false, List.of(element)))) {
       for (RowBatch batch = reader.readNext(); batch != null; batch = reader.readNext()) {
         BatchColumn lists = batch.getRecordColumn().getChild(0);
         for (int row = 0; row < batch.getRowCount(); row++) {
@@ -256,7 +257,7 @@ final class TaskOutputTest {
 
   @Test
   void parquetFloatIsTheDoubleOfItsShortestDecimal() throws IOException {
-    try (var reader = openTags("0", Field.of("weight", Field.Kind.DOUBLE))) {
+    try (var reader = openTags("0", Field.of("weight", DataType.Kind.DOUBLE))) {
       BatchColumn column = Objects.requireNonNull(reader.readNext()).getRecordColumn().getChild(0);
       assertThat(column.getDouble(0)).isEqualTo(0.1);
       assertThat(column.getObject(0)).isEqualTo(0.1);

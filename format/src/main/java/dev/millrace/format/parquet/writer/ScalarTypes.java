@@ -58,7 +58,7 @@ final class ScalarTypes {
                   LogicalType.TIMESTAMP(
                       new TimestampType(true, TimeUnit.MICROS(new MicroSeconds()))));
       case DECIMAL -> describeDecimal(DecimalDigits.fromType(type), element);
-      case OPTIONAL, LIST, RECORD, VOID ->
+      case OPTIONAL, LIST, RECORD, VOID, ANY ->
           throw new IllegalArgumentException(
               "Parquet cannot hold "
                   + type.name()
@@ -109,7 +109,7 @@ final class ScalarTypes {
             encoding == Encoding.KEY ? value.readDecimalKey() : value.readDecimal();
         copyDecimal(type, decimal, chunk);
       }
-      case OPTIONAL, LIST, RECORD, VOID -> throw new AssertionError(type);
+      case OPTIONAL, LIST, RECORD, VOID, ANY -> throw new AssertionError(type);
     }
   }
 
