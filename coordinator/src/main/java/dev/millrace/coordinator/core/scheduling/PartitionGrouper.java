@@ -92,7 +92,7 @@ final class PartitionGrouper {
     double fetchMillis = shuffleBytes / cluster.getHostCount() / Placement.MIN_LINK_BYTES_PER_MILLI;
     return mapMillis * maps.getPending().size() / slotCount <= mapMillis + 2 * fetchMillis
         && shuffleBytes / slotCount
-            <= SEGMENT_HEAP_FRACTION / 2 * (double) job.getHeapBytes(worker);
+            <= SEGMENT_HEAP_FRACTION / 3 * (double) job.getHeapBytes(worker);
   }
 
   /** Heavy partitions go first, but only to fast workers without one while other work is left. */
