@@ -15,9 +15,19 @@ import java.util.Arrays;
 public final class Decoder {
   private static final int MAX_RESTORED_ZEROS = 10_000;
 
+  private final boolean createsViews;
   private byte[] bytes = {};
   private int position;
   private int end;
+
+  public Decoder() {
+    this(false);
+  }
+
+  /** If {@code createsViews}, a {@link Text} is valid only while its source array is unchanged. */
+  public Decoder(boolean createsViews) {
+    this.createsViews = createsViews;
+  }
 
   /** Starts reading a range; returns this decoder. */
   @SuppressWarnings("ReferenceEquality") // Skipping a redundant store avoids the GC write barrier.
@@ -181,31 +191,31 @@ public final class Decoder {
 
   public Text readText() {
     int start = position;
-    if (skipPlainBytes()) {
-      return copyText(start, position - 1 - start);
-    }
-    byte[] content = readEscapedBytes();
-    return TextAccess.wrapBytes(content, 0, content.length);
+    byte[] unescaped = skipPlainBytes() ? null : readEscapedBytes();
+    return unescaped == null
+        ? createText(bytes, start, position - 1)
+        : TextAccess.wrapBytes(unescaped, 0, unescaped.length);
   }
 
   public Text readLastText() {
-    int start = position;
-    return copyText(start, skipLastBytes() - start);
+    return createText(bytes, position, skipLastBytes());
+  }
+
+  private Text createText(byte[] source, int start, int end) {
+    int offset = createsViews ? start : 0;
+    byte[] content = createsViews ? source : copyBytes(source, start, end - start);
+    return TextAccess.wrapBytes(content, offset, offset + end - start);
   }
 
   /** An array of constant length needs no call to fill, and is encoded again by whole words. */
-  private Text copyText(int start, int length) {
-    byte[] source = bytes;
-    byte[] content;
-    if (length <= Encoders.SHORT_COPY_BYTES && start <= source.length - Encoders.SHORT_COPY_BYTES) {
-      content = new byte[Encoders.SHORT_COPY_BYTES];
-      Bytes.writeWord(content, 0, Bytes.readWord(source, start));
-      Bytes.writeWord(content, Long.BYTES, Bytes.readWord(source, start + Long.BYTES));
-    } else {
-      content = new byte[length];
-      System.arraycopy(source, start, content, 0, length);
+  private static byte[] copyBytes(byte[] source, int start, int length) {
+    if (length > Encoders.SHORT_COPY_BYTES || start > source.length - Encoders.SHORT_COPY_BYTES) {
+      return Arrays.copyOfRange(source, start, start + length);
     }
-    return TextAccess.wrapBytes(content, 0, length);
+    byte[] content = new byte[Encoders.SHORT_COPY_BYTES];
+    Bytes.writeWord(content, 0, Bytes.readWord(source, start));
+    Bytes.writeWord(content, Long.BYTES, Bytes.readWord(source, start + Long.BYTES));
+    return content;
   }
 
   public String readString() {

@@ -17,6 +17,7 @@ public final class JitOptions {
         "-XX:CompileCommand=inline,*::map",
         "-XX:CompileCommand=inline,dev.millrace.runtime.codec.GeneratedFactory*::*",
         "-XX:CompileCommand=inline,dev.millrace.runtime.javajob.MapLoop*::emit",
+        "-XX:CompileCommand=inline,dev.millrace.runtime.javajob.ResultFactory*::createObject",
         "-XX:CompileCommand=inline,dev.millrace.runtime.codec.GeneratedCodec*::*",
         "-XX:CompileCommand=inline,dev.millrace.runtime.codec.GeneratedPacker*::tryPackRecord",
         "-XX:CompileCommand=inline,dev.millrace.runtime.bytecode.FastDates::of*",

@@ -43,6 +43,7 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
   private final InputSource input;
   private final @Nullable InputBinding inputBinding;
   private final @Nullable ResultRows results;
+  private final @Nullable RecordFactory resultFactory;
   private final LineScanner scanner;
   private final RecordSink sink;
   private final Codec keyCodec;
@@ -89,6 +90,8 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
     this.inputBinding = sourceStage == null ? stageCode.bindFiles(isRightSource) : null;
     this.results =
         sourceStage == null ? null : new ResultRows(stageCode, isRightSource, sourceStage);
+    this.resultFactory =
+        results == null ? null : stageCode.resultFactory.createInstance(instance.code, results);
     this.scanner = new LineScanner(!instance.code.mayRetainViews);
     this.sink = sink;
     JobCode code = instance.code;
@@ -116,10 +119,10 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
   @Override
   public void run() {
     guard.suspendInterrupt();
-    if (results != null) {
+    if (results != null && resultFactory != null) {
       while (results.readBlock(input)) {
         context.checkCancelled();
-        mapBlock(results, results);
+        mapBlock(results, resultFactory);
         context.reportProgress();
       }
     } else if (inputBinding == null) {

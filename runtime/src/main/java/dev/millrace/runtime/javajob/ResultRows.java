@@ -5,21 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.millrace.api.KeyValue;
 import dev.millrace.format.encoding.ColumnFormatter;
 import dev.millrace.format.encoding.DataType;
-import dev.millrace.format.encoding.Decoder;
 import dev.millrace.format.encoding.Encoding;
 import dev.millrace.format.record.InputSource;
 import dev.millrace.format.record.ResultBlock;
 import dev.millrace.format.vector.BatchColumn;
-import dev.millrace.format.vector.RecordFactory;
 import dev.millrace.format.vector.RowBatch;
-import dev.millrace.format.vector.RowVectors;
-import dev.millrace.runtime.codec.Codec;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Presents each block of an earlier stage's result as rows, and decodes them for the mapper. */
-final class ResultRows extends RecordFactory implements RowBatch {
-  /** Stands in for the columns, because {@link #createObject} reads the block itself. */
+/** Presents each block of an earlier stage's result as rows. */
+final class ResultRows implements RowBatch {
+  /** Stands in for the columns, because {@link ResultFactory} reads the block itself. */
   private static final BatchColumn RECORD_COLUMN =
       new BatchColumn("record") {
         @Override
@@ -29,12 +25,9 @@ final class ResultRows extends RecordFactory implements RowBatch {
       };
 
   private final String stageName;
-  private final @Nullable DataType keyType;
-  private final DataType valueType;
-  private final @Nullable Codec keyCodec;
-  private final Codec valueCodec;
-  private final Decoder decoder = new Decoder();
-  private ResultBlock block = new ResultBlock(new byte[0], new int[1], 0, 0);
+  final @Nullable DataType keyType;
+  final DataType valueType;
+  ResultBlock block = new ResultBlock(new byte[0], new int[1], 0, 0);
 
   /** Creates the rows of the stage {@code stageName} as the mapper's input type. */
   ResultRows(StageCode code, boolean isRightSource, String stageName) {
@@ -42,8 +35,6 @@ final class ResultRows extends RecordFactory implements RowBatch {
     this.stageName = stageName;
     keyType = type.javaClass() == KeyValue.class ? type.components().getFirst() : null;
     valueType = keyType == null ? type : type.components().getLast();
-    keyCodec = keyType == null ? null : code.getCodec(keyType, Encoding.KEY);
-    valueCodec = code.getCodec(valueType, Encoding.VALUE);
   }
 
   /** Advances to the next block, or returns false at the end of the split. */
@@ -53,18 +44,6 @@ final class ResultRows extends RecordFactory implements RowBatch {
       block = next;
     }
     return next != null;
-  }
-
-  @Override
-  public Object createObject(BatchColumn column, int row, RowVectors vectors) {
-    Object value =
-        valueCodec.decode(
-            decoder.reset(block.bytes(), block.getValueOffset(row), block.getValueLength(row)));
-    if (keyCodec == null) {
-      return value;
-    }
-    decoder.reset(block.bytes(), block.getKeyOffset(row), block.getKeyLength(row));
-    return new KeyValue<>(keyCodec.decode(decoder), value);
   }
 
   @Override

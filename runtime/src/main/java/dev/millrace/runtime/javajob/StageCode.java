@@ -4,6 +4,7 @@ import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.encoding.Encoding;
 import dev.millrace.format.record.StageSettings;
 import dev.millrace.format.record.TaskFailure;
+import dev.millrace.format.vector.RecordFactory;
 import dev.millrace.runtime.codec.Codec;
 import dev.millrace.runtime.codec.CodecGenerator;
 import dev.millrace.runtime.codec.TypeResolver;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class StageCode {
   final JobClass jobClass;
+  final ClassCopy<RecordFactory> resultFactory =
+      new ClassCopy<>(RecordFactory.class, ResultFactory.class);
   private final boolean mayRetainViews;
   private final Map<Map.Entry<DataType, Encoding>, Codec> codecs = new ConcurrentHashMap<>();
   private final Map<DataType, InputBinding> fileBindings = new ConcurrentHashMap<>();
