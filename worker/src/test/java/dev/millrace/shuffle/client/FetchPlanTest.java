@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class FetchPlanTest {
   private static final int SOURCE_COUNT = 32;
@@ -51,6 +52,35 @@ final class FetchPlanTest {
 
     assertThat(requireNonNull(plan.takeReadySource(0)).source.getWorkerId()).isEqualTo(expectedId);
     assertThat(plan.takeReadySource(0)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void prefersAMergedFileInStorageToSingleFilesThatLackOneOfItsMaps(int singleMapIndex) {
+    var merged =
+        ShuffleFileInfo.newBuilder().setNumber(1).addMergedMaps(0).addMergedMaps(1).setStorageId(1);
+    var single =
+        LocationEntry.newBuilder()
+            .setFile(ShuffleFileInfo.newBuilder().setTaskIndex(singleMapIndex))
+            .addSourceIndexes(0);
+    var locations = new LocationTable(2);
+    locations.applyDelta(
+        LocationDelta.newBuilder()
+            .addSources(Fixtures.createSource("worker", 1))
+            .addEntries(single)
+            .addEntries(LocationEntry.newBuilder().setFile(merged))
+            .addEntries(single)
+            .build());
+    var plan = new FetchPlan(locations, 0);
+    plan.applyLocationChanges(0, 0);
+    plan.findReadySources(0);
+    SourceState source = requireNonNull(plan.takeReadySource(0));
+
+    plan.tryStartRequest(source, 0);
+
+    assertThat(source.requestedFiles)
+        .extracting(FileChoice::describeFile)
+        .containsExactly(merged.build());
   }
 
   /** Returns the number of requested and queued files of each source that stays good. */

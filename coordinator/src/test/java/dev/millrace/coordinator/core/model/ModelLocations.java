@@ -55,7 +55,10 @@ public final class ModelLocations {
         .build();
   }
 
-  /** Lists the workers' files before storage, and merged files before single ones. */
+  /**
+   * Lists the workers' files before storage, and merged files before single ones. Like {@code
+   * FileChooser}, it puts a merged file first if that is the only file of one of its maps.
+   */
   public List<Location> listLocations(int mapIndex, String ownWorkerId) {
     List<Location> locations = new ArrayList<>();
     for (LocationEntry entry : entriesByMap.getOrDefault(mapIndex, List.of())) {
@@ -77,9 +80,24 @@ public final class ModelLocations {
       }
     }
     locations.sort(
-        Comparator.<Location, Boolean>comparing(location -> location.file().getStorageId() != 0)
+        Comparator.<Location, Boolean>comparing(location -> !isOnlyFileOfSomeMap(location))
+            .thenComparing(location -> location.file().getStorageId() != 0)
             .thenComparingInt(location -> -location.file().getMergedMapsCount()));
     return locations;
+  }
+
+  private boolean isOnlyFileOfSomeMap(Location location) {
+    return location.file().getMergedMapsCount() > 0
+        && location
+            .streamMaps()
+            .anyMatch(
+                mapIndex ->
+                    entriesByMap.getOrDefault(mapIndex, List.of()).stream()
+                        .filter(entry -> !hasSameName(entry.getFile(), location.file()))
+                        .noneMatch(
+                            entry ->
+                                entry.getFile().getStorageId() != 0
+                                    || !absentSources.containsAll(entry.getSourceIndexesList())));
   }
 
   private static boolean hasSameName(ShuffleFileInfo first, ShuffleFileInfo second) {
