@@ -177,13 +177,13 @@ public final class ArtifactStore {
   private void storeContent(String sha256, InputStream content) throws IOException {
     retainArtifact(sha256);
     createDirectory();
+    byte[] prefix = content.readNBytes(MAX_INLINE_BYTES + 1);
+    if (directory.isS3() && tryPublishWhole(sha256, prefix)) {
+      return;
+    }
     StoragePath temporary = directory.resolve(".upload-" + UUID.randomUUID());
     activeUploads.add(temporary.getName());
     try {
-      byte[] prefix = content.readNBytes(MAX_INLINE_BYTES + 1);
-      if (directory.isS3() && tryPublishWhole(sha256, prefix)) {
-        return;
-      }
       String actual = writeAndHash(prefix, content, temporary);
       if (!actual.equals(sha256)) {
         throw new IllegalArgumentException(
