@@ -40,7 +40,6 @@ from roles import Port
 
 SERVER_PORTS = {"master": Port.MASTER, "volume": Port.VOLUME, "filer": Port.FILER, "gateway": Port.GATEWAY, "catalog": Port.CATALOG}
 ENGINE_PORTS = {"proxy": Port.PROXY, "coordinator": Port.COORDINATOR_HTTP, "spark-master": Port.SPARK_MASTER}
-CLEANUP_SECONDS = 2  # After a job, in which its CPU time and requests are still counted.
 RECLAIMED_SHARE = 0.3
 RECLAIM_FRACTIONS = (0.25, 0.5, 0.75)
 DIGEST = "SELECT count(*), sum(hash(concat_ws('|', campaign_id, epoch(hour), event_count, cost, highest_price))) FROM ({})"
@@ -196,7 +195,7 @@ def measure_job(
     finally:
         ended.set()
     end = time.time()
-    time.sleep(CLEANUP_SECONDS)
+    time.sleep(job.CLEANUP_SECONDS)
     cpu_seconds = read_cluster_cpu_seconds(node_ids, engine) - start_cpu
     requests = [line.split() for line in (options.directory / "proxy/requests").read_text().splitlines()]
     requests = sorted(fields for fields in requests if start <= int(fields[0]) / 1000)
@@ -236,7 +235,6 @@ def compare_engines(options: argparse.Namespace, expected: Expected) -> None:
             for index, (table, run) in enumerate(measure_engine(options, name, healthy_seconds)):
                 if (digest := compute_digest(open_catalog(options).load_table(f"ads.{table}").scan(), "FROM batches")) != expected.digest:
                     sys.exit(f"the output {table} of {name} has the digest {digest}, but DuckDB's is {expected.digest}")
-                open_catalog(options).purge_table(f"ads.{table}")
                 label = f"{name} {'repeated' if index else 'first'}"
                 results.setdefault(label, []).append(run)
                 line = f"{label}: wall {run.wall_seconds:.1f} s, CPU {run.cpu_seconds:.1f} s, peak {run.peak_memory_bytes / 2**30:.1f} GiB"
@@ -244,6 +242,7 @@ def compare_engines(options: argparse.Namespace, expected: Expected) -> None:
                 if healthy_seconds:
                     line += f", {run.wall_seconds / compute_loss_limit(options, healthy_seconds):.2f}x the loss limit"
                 print(line, flush=True)
+            job.erase_outputs(options)
     for label, runs in results.items():
         print(f"{label}: wall s {format_series([run.wall_seconds for run in runs])}, CPU s {format_series([run.cpu_seconds for run in runs])}")
 

@@ -2,8 +2,8 @@
 """Generates the tables, or runs the job on a cluster that node.py has started.
 
 millrace and spark run an unrelated job on a small table, and then the measured one. They print
-its start and end, between which the nodes' .cpu files give the CPU time. digest prints what Spark
-reads from the output tables.
+its start and end. cpu prints the CPU seconds of all .cpu files below DIRECTORY between --start-at
+and --end-at. digest prints what Spark reads from the output tables, and erase frees their space.
 """
 
 import argparse
@@ -22,6 +22,7 @@ import roles
 from processes import read_cpu_seconds
 from roles import Port
 
+CLEANUP_SECONDS = 2  # After a job, in which its CPU time and requests are still counted.
 DAY_START_MILLIS = 1_799_280_000_000
 EVENTS_PER_FILE = 4_200_000
 UNRELATED_QUERY = "SELECT device, event_type, count(*) event_count, sum(price) cost FROM lake.ads.small GROUP BY 1, 2"
@@ -62,12 +63,23 @@ def send_request(url: str, body: object = None, method: str | None = None) -> by
         return bytes(reply.read())
 
 
+def create_bucket(options: argparse.Namespace, bucket: str) -> None:
+    send_request(f"{roles.get_server_url(options, Port.FILER)}/buckets/{bucket}/probe", "content", "PUT")
+
+
+def erase_outputs(options: argparse.Namespace) -> None:
+    """Frees the output bucket's volumes. SeaweedFS's own compaction would disturb later runs, so it is off."""
+    send_request(f"{roles.get_server_url(options, Port.MASTER)}/col/delete?collection=output-{options.port}")
+
+
 def create_output_table(options: argparse.Namespace, engine: str) -> str:
     """Returns the name of a new, empty table, to which an engine appends the bill."""
     types = {"campaign_id": "string", "hour": "timestamptz", "event_count": "long", "cost": "decimal(38, 6)", "highest_price": "decimal(38, 6)"}
     fields = [{"id": index + 1, "name": name, "type": types[name], "required": False} for index, name in enumerate(types)]
     name = f"{engine}_{os.urandom(4).hex()}"
-    send_request(f"{roles.get_catalog_url(options)}/v1/namespaces/ads/tables", {"name": name, "schema": {"type": "struct", "fields": fields}})
+    create_bucket(options, f"output-{options.port}")
+    request = {"name": name, "location": f"s3://output-{options.port}/{name}", "schema": {"type": "struct", "fields": fields}}
+    send_request(f"{roles.get_catalog_url(options)}/v1/namespaces/ads/tables", request)
     return name
 
 
@@ -184,8 +196,7 @@ class Spark:
 
 def generate_tables(options: argparse.Namespace) -> None:
     """Spark writes the events, and then deletes those of 1% of the users, with delete files."""
-    probe = f"http://{options.server_host}:{(options.server_port or options.port) + Port.FILER}/buckets/{roles.BUCKET}/probe"
-    send_request(probe, "creates the bucket", "PUT")
+    create_bucket(options, roles.BUCKET)
     overrides = ["spark.comet.enabled=false", "spark.memory.offHeap.enabled=false"]
     with closing(Spark(options, *overrides)) as spark:
         spark.execute("CREATE NAMESPACE IF NOT EXISTS lake.ads")
@@ -193,6 +204,15 @@ def generate_tables(options: argparse.Namespace) -> None:
         for table, event_count in {"small": 5_000_000, "events": options.events}.items():
             spark.execute(f"CREATE TABLE lake.ads.{table} USING iceberg PARTITIONED BY (arrival_hour) TBLPROPERTIES ({properties}) AS {select_events(event_count)}")
             spark.execute(f"DELETE FROM lake.ads.{table} WHERE user_id % 100 = 0")
+
+
+def sum_cpu_seconds(directory: Path, start: float, end: float) -> float:
+    total_seconds = 0.0
+    for path in directory.rglob("*.cpu"):
+        samples = [tuple(map(float, line.split())) for line in path.read_text().splitlines()]
+        if values := [seconds for sample_time, seconds in samples if start - 0.3 <= sample_time <= end + CLEANUP_SECONDS]:
+            total_seconds += values[-1] - values[0]
+    return total_seconds
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:
@@ -205,14 +225,19 @@ def add_options(parser: argparse.ArgumentParser) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("action", choices=["generate", "millrace", "spark", "digest"])
+    parser.add_argument("action", choices=["generate", "millrace", "spark", "digest", "cpu", "erase"])
     roles.add_options(parser)
     add_options(parser)
     parser.add_argument("--start-at", type=float, default=0, help="the measured job's start, in seconds since 1970")
+    parser.add_argument("--end-at", type=float, default=0, help="for cpu")
     parser.add_argument("--table", action="append", default=[], help="for digest")
     options = parser.parse_args()
     if options.action == "generate":
         generate_tables(options)
+    elif options.action == "erase":
+        erase_outputs(options)
+    elif options.action == "cpu":
+        print(f"{sum_cpu_seconds(options.directory, options.start_at, options.end_at):.1f}")
     elif options.action == "digest":
         with closing(Spark(options, "spark.comet.enabled=false", "spark.master=local[*]")) as spark:
             for table in options.table:
@@ -225,6 +250,8 @@ def main() -> None:
             start_cpu, start = read_cpu_seconds(engine.process_ids), time.time()
             engine.run_job(table)
             end, driver_cpu_seconds = time.time(), read_cpu_seconds(engine.process_ids) - start_cpu
+            if isinstance(engine, Millrace):
+                (options.directory / "last-status.json").write_text(json.dumps(engine.last_status, indent=1))
             print(json.dumps({"table": table, "start": start, "end": end, "wall_seconds": end - start, "driver_cpu_seconds": driver_cpu_seconds}))
 
 

@@ -56,8 +56,12 @@ def get_key_directory(options: argparse.Namespace) -> Path:
     return Path(options.key_directory or options.directory / "keys").resolve()
 
 
+def get_server_url(options: argparse.Namespace, port: Port) -> str:
+    return f"http://{options.server_host}:{(options.server_port or options.port) + port}"
+
+
 def get_catalog_url(options: argparse.Namespace) -> str:
-    return f"http://{options.server_host}:{(options.server_port or options.port) + Port.CATALOG}"
+    return get_server_url(options, Port.CATALOG)
 
 
 def get_gateway_url(options: argparse.Namespace) -> str:
@@ -106,7 +110,7 @@ def format_weed_address(options: argparse.Namespace, port: Port) -> str:
 
 
 def create_master_command(options: argparse.Namespace, directory: Path) -> list[str]:
-    arguments = ["-telemetry=false", "-peers=none", "-volumeSizeLimitMB=512", f"-ip={options.host}", f"-mdir={directory}"]
+    arguments = ["-telemetry=false", "-peers=none", "-garbageThreshold=1", "-volumeSizeLimitMB=512", f"-ip={options.host}", f"-mdir={directory}"]
     return create_weed_command(options, "master", Port.MASTER, *arguments)
 
 
