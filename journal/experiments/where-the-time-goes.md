@@ -94,6 +94,26 @@ Other machines and new data again, one run of each fault. The loss limit takes t
 
 Against the previous series, a healthy run gains 2 s, and the loss of half of the workers 10 s. Two series are on different machines, so only the ratios compare.
 
+## 60 machines, with reducers beside maps and warm uploads (48e304d0)
+
+Other machines and new data, one run of each fault, and three zones. SIGKILL follows SIGTERM after 2.3 s. The loss limit takes the best healthy time, 21.6 s. Lost workers were again new processes in the next run.
+
+| Run | Time | To the limit | Maps: half, 90%, last | Reducers: half, 90%, last | Maps up to 90%: computing, sending, disk, idle, steal | Reducers up to 90% | Maps run again |
+|---|---|---|---|---|---|---|---|
+| New processes | 24.7 | Disk 1.44 | 19.6, 20.1, 20.7 | 22.7, 23.4, 24.2 | 38, 4, 34, 14, 10% | 41, 4, 0, 46, 9% | 0 |
+| Second | 21.6 | Disk 1.27 | 17.9, 18.3, 18.8 | 20.4, 20.9, 21.2 | 28, 4, 44, 15, 10% | 39, 4, 1, 50, 7% | 0 |
+| Third | 22.1 | Disk 1.30 | 17.9, 18.4, 18.9 | 20.5, 20.9, 21.8 | 28, 4, 44, 14, 10% | 38, 3, 0, 51, 6% | 0 |
+| 50% killed at 16.1 s | 28.8 | Loss 1.06 | 20.4, 21.6, 22.3 | 26.8, 27.4, 28.6 | 24, 4, 37, 22, 13% | 21, 3, 0, 67, 9% | 134 |
+| 30% silent at 16.2 s | 26.7 | Loss 1.12 | 20.3, 21.0, 22.7 | 25.4, 26.1, 26.5 | 32, 5, 35, 17, 12% | 26, 3, 0, 63, 8% | 64 |
+| 30% killed at 8.2 s | 28.6 | Loss 1.05 | 23.1, 23.8, 24.2 | 26.7, 27.4, 28.2 | 26, 4, 34, 28, 8% | 32, 3, 0, 56, 9% | 111 |
+| 10% killed at 16.0 s, and then the leader | **29.2** | **Loss 1.31** | 18.6, 18.6, 19.8 | 21.8, 27.4, 28.2 | 29, 4, 46, 15, 6% | 18, 3, 0, 75, 4% | 24 after the failover |
+| 30% get SIGTERM at 14.9 s | 24.0 | Loss 0.98 | 19.2, 19.5, 20.0 | 22.1, 22.7, 23.1 | 25, 4, 42, 21, 8% | 31, 3, 0, 61, 5% | 0 |
+| One zone killed at 18.0 s | 27.4 | Loss 1.17 | 19.6, 21.0, 21.7 | 25.4, 25.7, 26.8 | 29, 5, 36, 18, 13% | 27, 3, 0, 62, 7% | 136 |
+| Healthy, with a third new processes | 23.2 | Disk 1.36 | 18.3, 18.8, 19.0 | 20.8, 21.2, 22.2 | 29, 4, 42, 15, 9% | 46, 5, 0, 42, 7% | 0 |
+| `GroupByUser`, healthy | 96.5 | 1.41 of 68.5 s | 18.5, 19.6, 20.3 | 89.9, 92.1, 95.6 | 36, 3, 37, 15, 8% | 32, 12, 29, 13, 13% | 0 |
+
+No run preempted a reducer. New processes now write 13 MiB/s during their first maps, instead of 0, so the guess about their replicas was right. The full shuffle's 186 backups took 4.3% of its slot time.
+
 ## What stands in the way
 
 | Obstacle | Measurement | Next step |
