@@ -48,7 +48,11 @@ final class ReduceInput extends SortedRecords {
   private final @Nullable RecordPrefix prefix;
   private final @Nullable ToIntFunction<byte[]> groupLengthFunction;
   private final RecordHasher hasher = new RecordHasher();
-  private final byte[] batchBytes = new byte[BATCH_BYTES + 2 * MAX_COPIED_BYTES];
+  private final byte[] batchBytes =
+      new byte
+          [BATCH_BYTES
+              + 2 * MAX_COPIED_BYTES
+              + BATCH_RECORD_COUNT * (RecordCursor.MAX_ADJACENT_VALUE_BYTES + 1)];
   private final int[] entries = new int[BATCH_RECORD_COUNT * FIELD_COUNT];
   private int nextEntry;
   private int entryEnd;
@@ -136,7 +140,8 @@ final class ReduceInput extends SortedRecords {
       RecordCursor cursor = tree.getWinner();
       shareKey(cursor);
       shareValue(cursor);
-      entryEnd = addEntry(0, cursor, keyOffset, valueOffset);
+      entryEnd = setEntry(0, keyOffset, startsKey ? keyLength : SAME_KEY, valueOffset, valueLength);
+      takeValues(cursor, 1);
     }
     hashRecords();
     if (prefix != null && !prefix.isFull()) {
@@ -165,22 +170,34 @@ final class ReduceInput extends SortedRecords {
       if (copiedKeyLength + length > MAX_COPIED_BYTES) {
         break;
       }
+      int firstEntry = entry;
       int valueStart = position + copiedKeyLength;
+      int sourceStart = cursor.getValueOffset();
+      entry = setEntry(entry, position, startsKey ? copiedKeyLength : SAME_KEY, valueStart, length);
+      while (entry < entries.length && cursor.tryReadAdjacentValue()) {
+        int offset = valueStart + cursor.getValueOffset() - sourceStart;
+        entry = setEntry(entry, 0, SAME_KEY, offset, cursor.getValueLength());
+      }
+      length = cursor.getValueOffset() + cursor.getValueLength() - sourceStart;
       ByteArrays.copyPadded(cursor.getKeyBytes(), 0, batchBytes, position, copiedKeyLength);
-      ByteArrays.copyPadded(
-          cursor.getValueBytes(), cursor.getValueOffset(), batchBytes, valueStart, length);
-      entry = addEntry(entry, cursor, position, valueStart);
+      ByteArrays.copyPadded(cursor.getValueBytes(), sourceStart, batchBytes, valueStart, length);
       position = valueStart + length;
+      takeValues(cursor, (entry - firstEntry) / FIELD_COUNT);
     } while (entry < entries.length && position < BATCH_BYTES && seekValue());
     return entry;
   }
 
-  /** Takes the pending value of {@code cursor}, and returns the next entry. */
-  private int addEntry(int entry, RecordCursor cursor, int keyStart, int valueStart) {
+  /** Returns the next entry. */
+  private int setEntry(int entry, int keyStart, int keyLength, int valueStart, int valueLength) {
     entries[entry + KEY_OFFSET] = keyStart;
-    entries[entry + KEY_LENGTH] = startsKey ? cursor.getKeyLength() : SAME_KEY;
+    entries[entry + KEY_LENGTH] = keyLength;
     entries[entry + VALUE_OFFSET] = valueStart;
-    entries[entry + VALUE_LENGTH] = cursor.getValueLength();
+    entries[entry + VALUE_LENGTH] = valueLength;
+    return entry + FIELD_COUNT;
+  }
+
+  /** Counts the values of {@code cursor} that the batch has taken, from the pending one on. */
+  private void takeValues(RecordCursor cursor, int valueCount) {
     if (startsKey) {
       keyCount++;
       if (groupLengthFunction == null || tryStartGroup(cursor, groupLengthFunction)) {
@@ -188,12 +205,12 @@ final class ReduceInput extends SortedRecords {
         keyRecordCount = 0;
       }
     }
-    if (++keyRecordCount > heaviestKeyRecordCount) {
+    keyRecordCount += valueCount;
+    if (keyRecordCount > heaviestKeyRecordCount) {
       updateHeaviestKey(cursor);
     }
     startsKey = false;
     hasPendingValue = false;
-    return entry + FIELD_COUNT;
   }
 
   private boolean tryStartGroup(RecordCursor cursor, ToIntFunction<byte[]> lengthFunction) {

@@ -108,6 +108,40 @@ class ShuffleModelTest {
             computeGroups(program, 1, 2).stream().mapToInt(group -> group.values().size()).sum());
   }
 
+  /** Lengths lie around the limits of a reducer's batches, of adjacent values and of blocks. */
+  @ParameterizedTest
+  @CsvSource({
+    // keyCount, maxKeyLength, maxValueLength, memoryKibibytes
+    "1, 1, 2, 8192",
+    "3, 5, 66, 8192",
+    "40, 1100, 66, 8192",
+    "40, 9, 1100, 8192",
+    "1000000, 40, 30, 8192",
+    "1000000, 600, 600, 600"
+  })
+  void reducersSeeRecordsAcrossBatchBoundaries(
+      int keyCount, int maxKeyLength, int maxValueLength, int memoryKibibytes) throws IOException {
+    var random = new Random(maxKeyLength);
+    Supplier<Emitted> createRecord =
+        () -> {
+          int number = random.nextInt(keyCount);
+          String key = number + "k".repeat(maxKeyLength - number * 7 % maxKeyLength);
+          String value = random.nextInt() + "v".repeat(maxValueLength);
+          return new Emitted(key, value.substring(0, random.nextInt(maxValueLength + 1)));
+        };
+    var program =
+        new ScriptedProgram(
+            Stream.generate(() -> Stream.generate(createRecord).limit(2_000).toList())
+                .limit(3)
+                .toList(),
+            0,
+            false);
+    var worker = new TaskFixture(directory, (long) memoryKibibytes << 10);
+    worker.partitionCount = 2;
+
+    checkShuffle(worker, program, random);
+  }
+
   private void checkShuffle(TaskFixture worker, ScriptedProgram program, Random random)
       throws IOException {
     int mapCount = program.splits.size();

@@ -17,6 +17,8 @@ import java.util.Arrays;
  * the worker.
  */
 public final class RecordCursor extends SortedRecords {
+  public static final int MAX_ADJACENT_VALUE_BYTES = 63;
+
   private static final int PREFETCH_BYTES = 32 * ByteArrays.CACHE_LINE_BYTES;
 
   private final BlockReader blocks;
@@ -130,6 +132,26 @@ public final class RecordCursor extends SortedRecords {
       valueOffset = 0;
       readBytes(valueBytes, 0, valueLength);
     }
+  }
+
+  /**
+   * Advances to the key's next value if that is at most {@link #MAX_ADJACENT_VALUE_BYTES} long, and
+   * follows the current one in {@link #getValueBytes} after one byte.
+   */
+  @SuppressWarnings("ReferenceEquality") // A value that spans blocks has an array of its own.
+  public boolean tryReadAdjacentValue() {
+    int header = bytes[position];
+    int length = header >> 1;
+    if ((header & (0x80 | RecordWriter.KEY_FLAG)) != 0
+        || length >= limit - position
+        || valueBytes != bytes) {
+      return false;
+    }
+    valueOffset = position + 1;
+    valueLength = length;
+    position = valueOffset + length;
+    recordCount++;
+    return true;
   }
 
   /**
