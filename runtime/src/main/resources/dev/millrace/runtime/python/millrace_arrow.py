@@ -1,7 +1,5 @@
 """Converts between the engine's columns and the pyarrow tables of map_batch."""
 
-import contextlib
-import fcntl
 import os
 
 # A task has one core, and threads would change the order of rows and of floating-point sums.
@@ -18,7 +16,6 @@ except ImportError as error:
 from millrace_columns import INT32, PairColumn, PairColumns, split_row
 
 pa.set_cpu_count(1)
-_F_SETPIPE_SZ = 1031  # fcntl has it from Python 3.10.
 _TIMESTAMP = pa.timestamp("us", "UTC")
 # For each kind: its type in a table, the types that cast a word to that, and the test of a returned type.
 _KINDS = {
@@ -31,13 +28,6 @@ _KINDS = {
     "INSTANT": (_TIMESTAMP, [], pa.types.is_timestamp),
     "DATE": (pa.date32(), [pa.int64(), pa.int32()], pa.types.is_date),
 }
-
-
-def enlarge_pipes(*files: object) -> None:
-    """Saves context switches, unless the user's pipes are at their limit."""
-    for file in files:
-        with contextlib.suppress(OSError):
-            fcntl.fcntl(file, _F_SETPIPE_SZ, 1 << 18)
 
 
 def create_table(declarations: str, parts: list) -> pa.Table:

@@ -267,7 +267,6 @@ class Task:
 
     def map_tables(self, function, arrow, batch_columns, names, key_names):
         names = names or (self.pair_columns and self.pair_columns.names)
-        arrow.enlarge_pipes(self.source, self.sink)
         for uri, path, *parts in self.frames:
             self.start_file(uri, path)
             try:
