@@ -28,7 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** Runs the functions map, combine and reduce of a Python file, in one process for each call. */
+/** Runs the functions map, combine and reduce of a Python file, in one forked process for each call. */
 public final class PythonProgram implements JobProgram {
   public static final String DEFAULT_INTERPRETER = "python3";
 
@@ -56,20 +56,23 @@ public final class PythonProgram implements JobProgram {
           "millrace_arrow.py",
           "millrace_codec.py",
           "millrace_columns.py",
-          "millrace_fork.py",
-          "millrace_values.py",
           "millrace_constants.py",
           "millrace_context.py",
           "millrace_csv.py",
           "millrace_errors.py",
+          "millrace_fork.py",
           "millrace_frames.py",
           "millrace_graph.py",
           "millrace_hash.py",
           "millrace_loader.py",
+          "millrace_map.py",
           "millrace_modules.py",
           "millrace_pickle.py",
+          "millrace_reduce.py",
           "millrace_references.py",
-          "millrace_rows.py");
+          "millrace_rows.py",
+          "millrace_task.py",
+          "millrace_values.py");
 
   private final JobSettings settings;
   private final JobParameters parameters;
