@@ -12,10 +12,11 @@ AGGREGATES = {"event_count": (sum, int), "cost": (sum, Decimal), "highest_price"
 
 
 def map_batch(events: pa.Table) -> pa.Table:
+    times = events["event_time"].cast(pa.timestamp("us"))  # With a zone, each row has a look-up.
     return pa.table(
         {
             "campaign_id": events["campaign_id"],
-            "hour": pc.floor_temporal(events["event_time"], unit="hour"),
+            "hour": pc.floor_temporal(times, unit="hour"),
             "event_count": pa.repeat(1, len(events)),
             "cost": events["price"],
             "highest_price": events["price"],

@@ -28,7 +28,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** Runs the functions map, combine and reduce of a Python file, in one forked process for each call. */
+/**
+ * Runs the functions map, combine and reduce of a Python file, in one forked process for each call.
+ */
 public final class PythonProgram implements JobProgram {
   public static final String DEFAULT_INTERPRETER = "python3";
 
