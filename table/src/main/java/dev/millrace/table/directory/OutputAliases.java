@@ -77,13 +77,18 @@ final class OutputAliases {
    * table of the partition {@code outputUri}.
    */
   static List<String> listStagingAliases(String outputUri, String stagingUri, String otherUri) {
+    if (!otherUri.contains(getName(outputUri))
+        && !outputUri.contains(getName(otherUri))
+        && !outputUri.contains("=")) {
+      return List.of(); // Each submission comes here once for each active job.
+    }
     List<String> output = List.of(outputUri.split("/", -1));
     List<String> other = List.of(otherUri.split("/", -1));
     int firstNameIndex = 3; // After the scheme, the text between two slashes, and the authority.
     if (!output.getFirst().equals(other.getFirst())) {
       return List.of();
     }
-    String stagingName = stagingUri.substring(stagingUri.lastIndexOf('/') + 1);
+    String stagingName = getName(stagingUri);
     List<String> aliases = new ArrayList<>();
     for (int index = firstNameIndex; index < other.size(); index++) {
       if (other.get(index).equals(output.getLast())) {
@@ -98,6 +103,10 @@ final class OutputAliases {
       }
     }
     return aliases;
+  }
+
+  private static String getName(String uri) {
+    return uri.substring(uri.lastIndexOf('/') + 1);
   }
 
   private static List<StoragePath> listMountAliases(StoragePath path) throws StorageException {

@@ -56,6 +56,7 @@ public final class JobLedger {
 
   private final JobSubmitted submission;
   private final JobRequest request;
+  private final long planHeapBytes;
   private final WinnerTable maps;
   private final WinnerTable reduces;
   private final @Nullable Part[] parts;
@@ -82,6 +83,7 @@ public final class JobLedger {
   JobLedger(JobSubmitted submission) {
     this.submission = submission;
     request = applyStageSettings(submission);
+    planHeapBytes = HeapEstimates.estimateActiveJobBytes(request, getPlan());
     maps = new WinnerTable(submission.getPlan().getSplitsCount());
     reduces = new WinnerTable(submission.getPlan().getReducerCount());
     parts = new Part[getWinners(getOutputKind()).getTaskCount()];
@@ -327,7 +329,7 @@ public final class JobLedger {
 
   /** Returns the heap that the job retains now. */
   public long estimateHeapBytes() {
-    return HeapEstimates.estimateActiveJobBytes(getRequest(), getPlan()) + estimateResultBytes();
+    return planHeapBytes + estimateResultBytes();
   }
 
   /** Returns the part of that heap which holds the winners. */
