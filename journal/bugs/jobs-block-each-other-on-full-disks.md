@@ -1,6 +1,6 @@
 # Jobs block each other on full disks if storage refuses their map output
 
-Open, and seen only in the model. It is a regression: in 0.4.0, two jobs that fitted only in turn [both committed](map-outputs-deadlock-worker-disk.md).
+Fixed, and seen only in the model. It was a regression: in 0.4.0, two jobs that fitted only in turn [both committed](map-outputs-deadlock-worker-disk.md).
 
 **Symptom.** Four disks hold 20 map outputs in all, and neither storage nor a peer accepts a replica. Each job has 16 maps, so it would fit alone.
 
@@ -14,6 +14,5 @@ Open, and seen only in the model. It is a regression: in 0.4.0, two jobs that fi
 **Cause.** [Eviction to storage](../decisions/decommissioning.md) replaced suspension, so only the end of a job frees the space of outputs that storage refuses.
 `DiskSpacePolicy` fails a job after 120 s of worker faults, but only if the blocked jobs exceed the largest capacity that the job has seen, because space may return. Otherwise the limit of `RetryPolicy` applies.
 
-**Fix.** None has been tried. Deleting one job's map outputs, and pausing it until the other ends, would bring suspension back for this case.
-
-**Workaround.** Give the staging directory enough quota, or run the jobs in turn.
+**Fix.** Suspension is back, but only once no shuffle file has left the disks for 5 s, so it never competes with eviction. One order decides: jobs that cannot fit alone or wait for storage come last,
+then the lower priority, then the younger. A job resumes when the other has ended or no longer precedes it, or when both fit. Only a job that cannot fit alone fails.

@@ -9,6 +9,6 @@ Found by a model testing the cluster.
 **Fix.** `DiskSpacePolicy` acts when a job has had only worker faults for 5 s, and the copies and the outputs of the jobs behind it exceed the cluster's free space. It deletes all copies.
 If that does not help, it suspends the last job by priority and age, and deletes its outputs, until the first job has ended.
 
-**Test.** `LastingFaultTest.twoJobsThatFillTheDisksTogetherContinueInStorage` and `replicasThatFillTheDisksAreDeleted`. Eviction has replaced suspension, so the bug is [open again if storage refuses](jobs-block-each-other-on-full-disks.md).
+**Test.** `LastingFaultTest.twoJobsThatFillTheDisksTogetherContinueInStorage` and `replicasThatFillTheDisksAreDeleted`. Eviction now comes first, and suspension applies only [if storage refuses](jobs-block-each-other-on-full-disks.md).
 
 **Cost.** The suspended job repeats its maps, and the active jobs make no more copies.

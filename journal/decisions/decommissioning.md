@@ -47,10 +47,10 @@ A sparse local copy of the range was rejected, because spills leave only 8 MiB f
 
 428 MiB of map output on three disks of 64 MiB commits in 12 s. 22 attempts still failed on a full disk, because free space is probed once a second and these disks fill faster.
 
-What is lost: if storage refuses the files too, two jobs that fit only in turn no longer both finish. [One fails](../bugs/jobs-block-each-other-on-full-disks.md), after 120 s or 30 minutes.
+What is lost: if storage refuses the files too, two jobs that fit only in turn no longer both finish. Suspension therefore [came back for that case](../bugs/jobs-block-each-other-on-full-disks.md).
 
 ## Simulation
 
 Half of the lasting-fault simulation's replacements now have a notice of 10 ms to 10 s, and a fifth of its workers evict. Of 1,000 seeds one failed, for an older cause:
 the log holds only the number of workers, a worker joined across a failover, and so the absence of the only large one went unseen. The log now also holds the largest task memory, and all 1,000 pass.
-The same can still [hide the only host that is not broken](../bugs/new-worker-hides-absent-host.md).
+The same could [hide the only host that is not broken](../bugs/new-worker-hides-absent-host.md), so digests of the members have replaced all three figures.

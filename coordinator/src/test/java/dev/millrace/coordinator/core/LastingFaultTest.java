@@ -10,7 +10,6 @@ import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.VerifyMode;
-import dev.millrace.testsupport.ExpectedFailure;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -218,9 +217,6 @@ class LastingFaultTest {
 
   @ParameterizedTest
   @CsvSource({"4, job", "8, second"})
-  @ExpectedFailure(
-      bug = "jobs-block-each-other-on-full-disks",
-      message = "a retry after a worker fault")
   void twoJobsThatFillTheDisksTogetherRunInTurnWithoutReplicas(
       int priority, String expectedFirstId) {
     ModelJob second = new ModelJob("second", 16, 1);
@@ -237,9 +233,6 @@ class LastingFaultTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "jobs-block-each-other-on-full-disks",
-      message = "The map output needs about")
   void twoJobsWithoutReplicasCommitOnDisksThatWereAlwaysSmall() {
     ModelJob second = new ModelJob("second", 16, 1);
     cluster.workers.forEach(worker -> worker.diskCapacityBytes = 5 * job.segmentBytes);
@@ -252,9 +245,6 @@ class LastingFaultTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "jobs-block-each-other-on-full-disks",
-      message = "the small job's duration")
   void anOversizedJobWithoutReplicasYieldsTheDisks() {
     ModelJob oversized = new ModelJob("oversized", 40, 1);
     cluster.workers.forEach(worker -> worker.diskCapacityBytes = 0);
@@ -270,9 +260,6 @@ class LastingFaultTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "jobs-block-each-other-on-full-disks",
-      message = "a retry after a worker fault")
   void aJobWithoutReplicasDoesNotWaitForTheDiskSpaceOfAJobWithoutStorage() {
     ModelJob second = new ModelJob("second", 16, 1);
     submitWithoutReplicas(job);

@@ -294,7 +294,6 @@ class RetryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "new-worker-hides-absent-host", message = "Map 0 failed 4 times")
   void theLastAttemptWaitsForAnAbsentHealthyWorkerAlthoughAnotherJoinsAcrossAFailover() {
     ModelCluster small = ModelCluster.withWorkers(2);
     ModelWorker healthy = small.workers.getFirst();

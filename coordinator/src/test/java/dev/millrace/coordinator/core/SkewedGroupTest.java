@@ -47,6 +47,25 @@ class SkewedGroupTest {
   }
 
   @Test
+  void aNewLeaderLearnsTheSizesFromTheWorkers() {
+    cluster.submitJob(job);
+    while (cluster.getStatus(job).summary().maps().finished() < job.mapCount) {
+      cluster.runFor(100);
+    }
+    cluster.runFor(100);
+    cluster.workers.forEach(ModelWorker::killProcess);
+    cluster.workers.forEach(worker -> worker.receivedStarts.clear());
+    cluster.restartCoordinator();
+    cluster.workers.forEach(worker -> worker.restartProcess(/* keepDisk= */ true));
+    cluster.runFor(1_500);
+
+    assertThat(cluster.workers.stream().flatMap(worker -> worker.receivedStarts.stream()))
+        .filteredOn(start -> HEAVY_PARTITIONS.contains(start.getAttempt().getTaskIndex()))
+        .hasSameSizeAs(HEAVY_PARTITIONS)
+        .allMatch(start -> start.getFurtherMembersCount() == 0);
+  }
+
+  @Test
   void partitionSizesAreNotLogged() {
     cluster.submitJob(job);
     cluster.runUntil(() -> cluster.getStatus(job).summary().maps().finished() > 0);

@@ -2,7 +2,7 @@ package dev.millrace.coordinator.core.cluster;
 
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
-import dev.millrace.protocol.log.ClusterSize;
+import dev.millrace.protocol.log.ClusterMembers;
 import dev.millrace.protocol.log.StorageHost;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.Register;
@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,10 +51,8 @@ public final class Cluster {
 
   private final Map<String, Integer> drainingRegistrationCounts = new HashMap<>();
 
-  /** The size that the previous leader logged, for as long as its workers may be restarting. */
-  private ClusterSize inheritedSize = ClusterSize.getDefaultInstance();
-
-  private ClusterSize knownSize = ClusterSize.getDefaultInstance();
+  /** What the previous leader logged, for as long as its workers may be restarting. */
+  private ClusterMembers expectedMembers = ClusterMembers.getDefaultInstance();
 
   private final SequencedSet<Host> healthyHosts = new LinkedHashSet<>();
 
@@ -117,48 +116,48 @@ public final class Cluster {
     return clock.getActiveMillis() - worker.getRegistrationMillis() < RESTART_TIMEOUT_MILLIS;
   }
 
-  public void inheritSize(ClusterSize size) {
-    inheritedSize = size;
+  public void expectMembers(ClusterMembers members) {
+    expectedMembers = members;
   }
 
   /** Returns whether a worker that only the previous leader has seen may still register. */
   public boolean expectsUnknownWorker() {
-    return knownSize.getWorkerCount() < inheritedSize.getWorkerCount()
-        || knownSize.getMaxTaskMemoryBytes() < inheritedSize.getMaxTaskMemoryBytes();
+    return expectedMembers.getWorkerDigest() != 0;
   }
 
   /** Like {@link #expectsUnknownWorker}, for a worker on a host without a known one. */
   public boolean expectsUnknownHost() {
-    return knownSize.getHostCount() < inheritedSize.getHostCount();
+    return expectedMembers.getHostDigest() != 0;
   }
 
-  /** Counts the connected and the absent workers, and returns the size for a successor. */
-  public ClusterSize updateSize() {
-    List<Worker> left =
-        absentWorkers.keySet().stream().filter(worker -> !worker.isConnected()).toList();
-    long leftHostCount =
-        left.stream().map(Worker::getHost).filter(lostHosts::containsKey).distinct().count();
-    long maxMemoryBytes =
-        Stream.concat(getWorkers().stream(), left.stream())
-            .mapToLong(Worker::getTaskMemoryBytes)
-            .reduce(0, Math::max);
-    knownSize =
-        buildSize(getWorkerCount() + left.size(), hostCount + (int) leftHostCount, maxMemoryBytes);
-    if (clock.getActiveMillis() >= RESTART_TIMEOUT_MILLIS) {
-      inheritedSize = ClusterSize.getDefaultInstance();
+  /**
+   * Returns the digests of the connected and the absent workers for a successor. Those of the
+   * previous leader stand in for them until they have been equal once.
+   */
+  public ClusterMembers updateMembers() {
+    List<Worker> known =
+        Stream.concat(getWorkers().stream(), absentWorkers.keySet().stream()).toList();
+    long workerDigest = computeDigest(known.stream().map(Worker::getId));
+    long hostDigest = computeDigest(known.stream().map(worker -> worker.getHost().getName()));
+    if (clock.getActiveMillis() >= RESTART_TIMEOUT_MILLIS
+        || workerDigest == expectedMembers.getWorkerDigest()) {
+      expectedMembers = ClusterMembers.getDefaultInstance();
+    } else if (hostDigest == expectedMembers.getHostDigest()) {
+      expectedMembers = expectedMembers.toBuilder().clearHostDigest().build();
     }
-    return buildSize(
-        Math.max(knownSize.getWorkerCount(), inheritedSize.getWorkerCount()),
-        Math.max(knownSize.getHostCount(), inheritedSize.getHostCount()),
-        Math.max(maxMemoryBytes, inheritedSize.getMaxTaskMemoryBytes()));
+    return ClusterMembers.newBuilder()
+        .setWorkerDigest(workerDigest)
+        .setHostDigest(hostDigest)
+        .mergeFrom(expectedMembers)
+        .build();
   }
 
-  private static ClusterSize buildSize(int workerCount, int hostCount, long maxMemoryBytes) {
-    return ClusterSize.newBuilder()
-        .setWorkerCount(workerCount)
-        .setHostCount(hostCount)
-        .setMaxTaskMemoryBytes(maxMemoryBytes)
-        .build();
+  /** The sum of plain hash codes would be equal for many sets of numbered names. */
+  private static long computeDigest(Stream<String> names) {
+    return names
+        .distinct()
+        .mapToLong(name -> new SplittableRandom(name.hashCode()).nextLong())
+        .sum();
   }
 
   public Set<Worker> getSuspectWorkers() {

@@ -52,6 +52,9 @@ public final class Job extends Attachable {
 
   private Hold hold = Hold.NONE;
 
+  /** The job to which it has left the workers' disks. It starts no attempt meanwhile. */
+  private @Nullable Job suspendingJob;
+
   /** The maps whose output reducers can fetch, even if only from a slow worker. */
   private int availableOutputCount;
 
@@ -120,6 +123,10 @@ public final class Job extends Attachable {
 
   public Hold getHold() {
     return hold;
+  }
+
+  public @Nullable Job getSuspendingJob() {
+    return suspendingJob;
   }
 
   public int getAvailableOutputCount() {
@@ -209,7 +216,7 @@ public final class Job extends Attachable {
 
   /** Returns the stage from which the job's next attempt comes, or null if it needs no slot. */
   public @Nullable Stage findRunnableStage() {
-    if (hold == Hold.ALL_TASKS) {
+    if (hold == Hold.ALL_TASKS || suspendingJob != null) {
       return null;
     }
     if (needsMapOutput() && !maps.getPending().isEmpty()) {
@@ -287,6 +294,10 @@ public final class Job extends Attachable {
 
   void setHold(Hold newHold) {
     hold = newHold;
+  }
+
+  void setSuspendingJob(@Nullable Job other) {
+    suspendingJob = other;
   }
 
   void addHeldSlots(int count) {

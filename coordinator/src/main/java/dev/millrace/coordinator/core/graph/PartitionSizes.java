@@ -1,6 +1,7 @@
 package dev.millrace.coordinator.core.graph;
 
 import dev.millrace.coordinator.core.cluster.Attachable;
+import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.protocol.message.AttemptResult;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -8,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Weighs a job's partitions by the largest segments of each map. It affects only speed. */
 public final class PartitionSizes {
@@ -23,6 +25,13 @@ public final class PartitionSizes {
   private int sampleCount;
   private int weighedSampleCount;
   private double[] weights = {};
+
+  /** Learns from some of the maps that ended under an earlier leader. Unpacking one is costly. */
+  public void addAdoptedSample(Supplier<AttemptResult> map) {
+    if (sampleCount < BoundedScan.LIMIT) {
+      addSample(map.get());
+    }
+  }
 
   void addSample(AttemptResult map) {
     sampleCount++;

@@ -175,6 +175,11 @@ public final class TaskGraph {
     notifyJobChanged(job);
   }
 
+  public void setSuspendingJob(Job job, @Nullable Job other) {
+    job.setSuspendingJob(other);
+    notifyJobChanged(job);
+  }
+
   /** Returns the job's state on a worker, after defining the job there if necessary. */
   public JobWorker joinJob(Job job, Worker worker) {
     JobWorker existing = job.findJobWorker(worker);

@@ -8,15 +8,18 @@ import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.state.LogicalClock;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
 /**
- * Fails a job whose map output fits neither on the workers' disks nor in storage, to which the
- * {@link MapOutputTracker} evicts it.
+ * Handles map output that fits neither on the workers' disks nor in storage, to which the {@link
+ * MapOutputTracker} evicts it. Jobs that fit one at a time run in turn, and a larger one fails.
  */
 public final class DiskSpacePolicy {
+  /** How long a job has only worker faults, and no file leaves the disks, before a suspension. */
+  private static final long SUSPENSION_DELAY_MILLIS = 5_000;
+
   private final class JobSpace {
     /** Runs while the job's attempts have only worker faults. */
     private final Stopwatch faults = new Stopwatch(clock);
@@ -31,6 +34,15 @@ public final class DiskSpacePolicy {
   private final LogicalClock clock;
   private final Attachable.Key<JobSpace> spaceKey = new Attachable.Key<>(JobSpace::new);
 
+  /** A job that could not finish even with the disks to itself comes last. */
+  private final Comparator<Job> precedence =
+      Comparator.comparing((Job job) -> isOversized(job) || job.isStorageUnavailable())
+          .thenComparingInt(job -> -job.getLedger().getPriority())
+          .thenComparingLong(Job::getSequence);
+
+  private long previousLocalBytes;
+  private long lastDeletionMillis;
+
   public DiskSpacePolicy(
       LogicalClock clock, Cluster cluster, TaskGraph graph, MapOutputTracker catalog) {
     this.cluster = cluster;
@@ -43,43 +55,73 @@ public final class DiskSpacePolicy {
     job.getAttachment(spaceKey).faults.setRunning(isFaulting);
   }
 
-  /** Of the jobs that block each other, the largest one of the lowest priority fails. */
   public void checkJobs() {
+    List<Job> jobs = graph.listJobs();
     long freeBytes = cluster.getWorkers().stream().mapToLong(Worker::getFreeDiskBytes).sum();
-    long localBytes = graph.listJobs().stream().mapToLong(catalog::getLocalBytes).sum();
-    List<Job> blockedJobs = new ArrayList<>();
-    for (Job job : graph.listJobs()) {
+    long localBytes = jobs.stream().mapToLong(catalog::getLocalBytes).sum();
+    lastDeletionMillis =
+        localBytes < previousLocalBytes ? clock.getActiveMillis() : lastDeletionMillis;
+    previousLocalBytes = localBytes;
+    for (Job job : jobs) {
       JobSpace space = job.getAttachment(spaceKey);
       space.peakCapacityBytes = Math.max(space.peakCapacityBytes, freeBytes + localBytes);
-      if (catalog.getLocalBytes(job) > 0
-          && localBytes > freeBytes
-          && space.faults.getElapsedMillis() > Cluster.RESTART_TIMEOUT_MILLIS) {
-        blockedJobs.add(job);
+      long faultMillis = space.faults.getElapsedMillis();
+      Job other = job.getSuspendingJob();
+      if (other != null) {
+        if (other.isRemoved()
+            || precedence.compare(job, other) < 0
+            || estimateOutputBytes(job) + estimateOutputBytes(other)
+                <= freeBytes + catalog.getLocalBytes(other)) {
+          graph.setSuspendingJob(job, null);
+        }
+      } else if (faultMillis > Cluster.RESTART_TIMEOUT_MILLIS
+          && isOversized(job)
+          && catalog.getLocalBytes(job) > freeBytes) {
+        failJob(job);
+      } else if (Math.min(faultMillis, clock.getActiveMillis() - lastDeletionMillis)
+          > SUSPENSION_DELAY_MILLIS) {
+        suspendLastJob(job, jobs, freeBytes);
       }
     }
-    long neededBytes = blockedJobs.stream().mapToLong(DiskSpacePolicy::estimateOutputBytes).sum();
-    blockedJobs.stream()
-        .max(
-            Comparator.comparingInt((Job job) -> -job.getLedger().getPriority())
-                .thenComparingLong(DiskSpacePolicy::estimateOutputBytes)
-                .thenComparingLong(Job::getSequence))
-        .filter(job -> neededBytes > job.getAttachment(spaceKey).peakCapacityBytes)
-        .ifPresent(job -> failJob(job, neededBytes));
   }
 
-  private void failJob(Job job, long neededBytes) {
-    long outputBytes = estimateOutputBytes(job);
+  /** The faults have another cause unless the later jobs hold more than the free space. */
+  private void suspendLastJob(Job blocked, List<Job> jobs, long freeBytes) {
+    List<Job> laterJobs =
+        jobs.stream()
+            .filter(
+                job ->
+                    !job.isRemoved()
+                        && catalog.getLocalBytes(job) > 0
+                        && precedence.compare(blocked, job) < 0)
+            .toList();
+    if (laterJobs.stream().mapToLong(catalog::getLocalBytes).sum() > freeBytes) {
+      Job victim = Collections.max(laterJobs, precedence);
+      String message = "Job " + blocked.getLedger().getId() + " needs the workers' disk space";
+      lastDeletionMillis = clock.getActiveMillis();
+      setFaulting(victim, false);
+      graph.setSuspendingJob(victim, blocked);
+      graph.cancelAllAttempts(victim, message);
+      victim.getMaps().getTasks().forEach(map -> catalog.loseOutput(map, message));
+    }
+  }
+
+  private void failJob(Job job) {
     job.getListener()
         .onFailure(
-            "The map output needs about %d bytes, and that of other jobs %d, but the workers' disks have room for %d, and storage does not accept the rest. Add disks or quota, or emit less"
+            "The map output needs about %d bytes, but the workers' disks have room for %d, and storage does not accept the rest. Add disks or quota, or emit less"
                 .formatted(
-                    outputBytes,
-                    neededBytes - outputBytes,
-                    job.getAttachment(spaceKey).peakCapacityBytes));
-    graph.listJobs().forEach(other -> setFaulting(other, false));
+                    estimateOutputBytes(job), job.getAttachment(spaceKey).peakCapacityBytes));
+  }
+
+  private boolean isOversized(Job job) {
+    return job.getMaps().getWinners().getWinnerCount() > 0
+        && estimateOutputBytes(job) > job.getAttachment(spaceKey).peakCapacityBytes;
   }
 
   private static long estimateOutputBytes(Job job) {
-    return job.estimatePartitionBytes() * job.getReduces().getTaskCount();
+    return job.getMaps().feedsReducers()
+        ? job.estimatePartitionBytes() * job.getReduces().getTaskCount()
+        : 0;
   }
 }

@@ -4,6 +4,7 @@ import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.CoordinatorMessages;
 import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.PartitionSizes;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
@@ -77,6 +78,9 @@ public record InventoryAdopter(TaskGraph graph, MapOutputTracker catalog, Winner
 
   private void adoptFinishedAttempt(
       Worker worker, Task task, AttemptEnded ended, Supplier<AttemptResult> wholeResult) {
+    if (ended.hasResult() && task.getStage().feedsReducers()) {
+      task.getJob().getAttachment(PartitionSizes.KEY).addAdoptedSample(wholeResult);
+    }
     if (!task.hasWinner() && ended.hasResult()) {
       Attempt attempt =
           graph.adoptAssignment(task.getJob(), List.of(ended.getAttempt()), worker).getFirst();

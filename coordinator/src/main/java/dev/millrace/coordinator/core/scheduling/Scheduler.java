@@ -123,7 +123,14 @@ public final class Scheduler {
     times = new TimeRecorder(outbox, clock, cluster);
     ends =
         new EndEstimator(state.getHistory(), clock, cluster, graph, queue::getEffectiveRank, times);
-    explainer = new JobExplainer(clock, cluster, graph, fetchFailures, ends);
+    explainer =
+        new JobExplainer(
+            clock,
+            cluster,
+            graph,
+            fetchFailures,
+            ends,
+            () -> queue.streamHolders().map(JobQueue.Entry::job));
     graph.addListener(catalog);
     graph.addListener(queue);
     graph.addListener(times);

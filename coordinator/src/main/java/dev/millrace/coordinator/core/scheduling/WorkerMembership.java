@@ -14,7 +14,7 @@ import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.WorkerView;
-import dev.millrace.protocol.log.ClusterSize;
+import dev.millrace.protocol.log.ClusterMembers;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.Decommission;
@@ -66,14 +66,14 @@ final class WorkerMembership {
     this.liveness = liveness;
     this.graph = graph;
     this.catalog = catalog;
-    cluster.inheritSize(state.getClusterSize());
+    cluster.expectMembers(state.getClusterMembers());
   }
 
   /** Lets a successor know whether all workers have registered with it. */
   void logSizeIfChanged() {
-    ClusterSize size = cluster.updateSize();
-    if (!size.equals(state.getClusterSize())) {
-      outbox.appendRecord(LogRecord.newBuilder().setClusterSize(size));
+    ClusterMembers members = cluster.updateMembers();
+    if (!members.equals(state.getClusterMembers())) {
+      outbox.appendRecord(LogRecord.newBuilder().setClusterMembers(members));
     }
   }
 

@@ -3,7 +3,7 @@ package dev.millrace.coordinator.core.state;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import dev.millrace.protocol.log.ClusterSize;
+import dev.millrace.protocol.log.ClusterMembers;
 import dev.millrace.protocol.log.DepartureChanged;
 import dev.millrace.protocol.log.DrainChanged;
 import dev.millrace.protocol.log.JobEnded;
@@ -37,7 +37,7 @@ public final class DurableState {
   private final SequencedSet<String> departedWorkerIds = new LinkedHashSet<>();
   private final Map<JobKey, UnownedStaging> unownedStaging = new LinkedHashMap<>();
   private LeaderElected leader = LeaderElected.getDefaultInstance();
-  private ClusterSize clusterSize = ClusterSize.getDefaultInstance();
+  private ClusterMembers clusterMembers = ClusterMembers.getDefaultInstance();
 
   /** The only way in which this state changes, both on a leader and in replay. */
   public void applyRecord(LogRecord record) {
@@ -102,7 +102,7 @@ public final class DurableState {
           requests.addRequests(
               record.getRequestsRecorded().getUser(),
               record.getRequestsRecorded().getRequestsList());
-      case CLUSTER_SIZE -> clusterSize = record.getClusterSize();
+      case CLUSTER_MEMBERS -> clusterMembers = record.getClusterMembers();
       case CONCURRENT_COMMITS -> history.commits.restoreSnapshot(record.getConcurrentCommits());
       case BODY_NOT_SET ->
           throw new IllegalStateException(
@@ -181,8 +181,8 @@ public final class DurableState {
   public Iterable<ByteString> createSnapshot() {
     Snapshot snapshot = new Snapshot();
     snapshot.addRecord(LogRecord.newBuilder().setLeaderElected(leader));
-    if (clusterSize.getWorkerCount() > 0) {
-      snapshot.addRecord(LogRecord.newBuilder().setClusterSize(clusterSize));
+    if (clusterMembers.getWorkerDigest() != 0) {
+      snapshot.addRecord(LogRecord.newBuilder().setClusterMembers(clusterMembers));
     }
     for (TokenIssued token : tokensById.values()) {
       snapshot.addRecord(LogRecord.newBuilder().setTokenIssued(token));
@@ -207,8 +207,8 @@ public final class DurableState {
     return leader;
   }
 
-  public ClusterSize getClusterSize() {
-    return clusterSize;
+  public ClusterMembers getClusterMembers() {
+    return clusterMembers;
   }
 
   /** Returns the jobs that have not ended, in submission order. */

@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,8 @@ public record JobExplainer(
     Cluster cluster,
     TaskGraph graph,
     FetchFailurePolicy fetchFailures,
-    EndEstimator ends) {
+    EndEstimator ends,
+    Supplier<Stream<Job>> slotHolders) {
   /** The maps' part of the progress figure of a job that has reducers. */
   private static final double MAP_PROGRESS_WEIGHT = 0.7;
 
@@ -102,6 +104,11 @@ public record JobExplainer(
     }
     if (job.getHold() != Job.Hold.NONE) {
       return "workers to register with the new leading coordinator";
+    }
+    if (job.getSuspendingJob() != null) {
+      return "the end of job "
+          + job.getSuspendingJob().getLedger().getId()
+          + ", which needs the workers' disk space after worker faults";
     }
     if (job.getInfrastructureFailure() != null) {
       return (job.isStorageUnavailable()
@@ -186,8 +193,9 @@ public record JobExplainer(
 
   /** Names the other job that holds the most slots. */
   private String describeCompetitor(Job job) {
-    return graph.listJobs().stream()
-        .filter(other -> !other.equals(job) && other.getHeldSlotCount() > 0)
+    return slotHolders
+        .get()
+        .filter(other -> !other.equals(job))
         .max(Comparator.comparingInt(Job::getHeldSlotCount))
         .map(
             other ->
