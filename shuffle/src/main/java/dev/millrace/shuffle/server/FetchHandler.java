@@ -124,7 +124,8 @@ record FetchHandler(
         outputs.getStorageReplicas().readSegmentOffsets(file, getRange(request));
     if (awaitStorage(position, index, request, response)) {
       long[] offsets = index.join();
-      try (InputStream input = outputs.getStorageReplicas().openFile(file, offsets[0])) {
+      try (InputStream input =
+          outputs.getStorageReplicas().openRange(file, offsets[0], offsets[offsets.length - 1])) {
         response.writeSegmentLengths(position, offsets);
         response.writeStream(input, offsets[offsets.length - 1] - offsets[0]);
       } catch (StorageException | EOFException e) {

@@ -7,7 +7,6 @@ import dev.millrace.shuffle.disk.DaemonThreads;
 import dev.millrace.shuffle.segment.PartitionRange;
 import dev.millrace.shuffle.segment.ShuffleFile;
 import dev.millrace.storage.FileRange;
-import dev.millrace.storage.InputFile;
 import dev.millrace.storage.ObjectStore;
 import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StoragePath;
@@ -20,7 +19,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -145,7 +143,8 @@ public final class StorageReplicas {
         0,
         _ -> {
           var offsets = new long[range.count() + 1];
-          try (InputStream input = openFile(file, indexOffset)) {
+          try (InputStream input =
+              openRange(file, indexOffset, indexOffset + (long) offsets.length * Long.BYTES)) {
             var index = new DataInputStream(new BufferedInputStream(input));
             for (int position = 0; position < offsets.length; position++) {
               offsets[position] = Long.reverseBytes(index.readLong());
@@ -156,8 +155,10 @@ public final class StorageReplicas {
         });
   }
 
-  InputStream openFile(ShuffleFileInfo file, long offset) throws IOException {
-    return access.getStorage().openFile(getPath(file), offset);
+  /** The stream races a slow or dead server, and reads nothing past {@code endOffset}. */
+  InputStream openRange(ShuffleFileInfo file, long offset, long endOffset) throws IOException {
+    var range = new FileRange(offset, endOffset - offset);
+    return access.getStorage().openRange(getPath(file), file.getLength(), range);
   }
 
   /** Makes the next request download the replica again. */
@@ -172,21 +173,13 @@ public final class StorageReplicas {
   private Path writeLocalFile(ShuffleFileInfo file, Runnable progress) throws IOException {
     Path target = Files.createTempFile(access.getLocalDirectory(), getPath(file).getName(), "");
     try (OutputStream output = Files.newOutputStream(target);
-        InputStream input = openHedged(file)) {
+        InputStream input = openRange(file, 0, file.getLength())) {
       transferBytes(input, output, file, progress);
       return target;
     } catch (IOException e) {
       Files.deleteIfExists(target);
       throw e;
     }
-  }
-
-  /** Unlike {@link #openFile}, the stream races a slow or dead DataNode. */
-  private InputStream openHedged(ShuffleFileInfo file) throws IOException {
-    return access
-        .getStorage()
-        .openPinnedFile(new InputFile(getPath(file), "", file.getLength(), 0))
-        .openRanges(List.of(new FileRange(0, file.getLength())));
   }
 
   private void transferBytes(
