@@ -81,7 +81,13 @@ public final class ReportCommand extends JobCommand {
     provenance.parameters().forEach((name, value) -> table.addRow("Parameter " + name, value));
     provenance
         .settings()
-        .forEach((name, value) -> table.addRow("Setting " + name, value.replace("\n", "; ")));
+        .forEach(
+            (name, value) -> {
+              if (!name.startsWith(
+                  "pipeline.")) { // These follow from the program, and are in --json.
+                table.addRow("Setting " + name, value.replace("\n", "; "));
+              }
+            });
     return table;
   }
 }

@@ -57,6 +57,9 @@ record DiffInput(String uri, Map<String, String> typesByName, @Nullable String l
             .forEach(
                 (name, type) ->
                     types.putIfAbsent(name, toJavaType(type.replace("int96", "timestamp"))));
+      } else if (format.isBinary()) {
+        throw new IllegalArgumentException(
+            "diff compares the formats that Millrace writes, but " + file.path() + " is " + format);
       } else {
         boolean isJson = format == InputFormat.JSON;
         TextFileColumns.readKinds(storage, file, format, hasHeader)

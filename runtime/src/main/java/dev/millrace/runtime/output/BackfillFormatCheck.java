@@ -80,7 +80,9 @@ public record BackfillFormatCheck(OutputOptions options, @Nullable Set<String> c
       throw createError(
           file.path(),
           "another format",
-          "pass --output-format " + format.name().toLowerCase(Locale.ROOT));
+          format == InputFormat.AVRO || format == InputFormat.ORC
+              ? "choose another table, because Millrace does not write " + format
+              : "pass --output-format " + format.name().toLowerCase(Locale.ROOT));
     }
     if (columnNames == null || (format != InputFormat.TSV && format != InputFormat.CSV)) {
       return format;

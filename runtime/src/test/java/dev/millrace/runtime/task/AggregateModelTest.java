@@ -25,12 +25,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -162,6 +164,50 @@ class AggregateModelTest {
     worker.encoding = TaskFixture.listEncodings().get(seed % 5);
     worker.verifiesPrefix = seed % 4 == 0;
     assertTotals(worker, seed + FIRST_NARROW_SEED * (seed % 2), 9);
+  }
+
+  record OptionalTotals(
+      @Sum Optional<BigDecimal> cost, @Sum Optional<Integer> count, @Sum long all) {}
+
+  /** Key 0 has no addend, key 1 has some in only one map, and the addends of key 2 cancel. */
+  static class OptionalJob implements Mapper<Line, Integer, OptionalTotals> {
+    private int mapIndex;
+
+    @Override
+    public void setUp(JobContext context) {
+      mapIndex = context.getTaskIndex();
+    }
+
+    @Override
+    public void map(Line line, Emitter<Integer, OptionalTotals> output) {}
+
+    @Override
+    public void finishMap(Emitter<Integer, OptionalTotals> output) {
+      for (int index = 0; index < 3000; index++) {
+        int key = index % 3;
+        Optional<Integer> count =
+            Optional.of(2 * mapIndex - 1).filter(_ -> key + mapIndex >= 2 && key > 0);
+        output.emit(
+            key, new OptionalTotals(count.map(value -> BigDecimal.valueOf(value, 2)), count, 1));
+      }
+    }
+  }
+
+  @Test
+  void anOptionalSumIsEmptyOnlyWithoutAddends() throws IOException {
+    var worker = new TaskFixture(directory, 8 << 20);
+    try (JobProgram program =
+        JavaProgramLoader.copyProgram(OptionalJob.class, Map.of(), directory)) {
+      List<MapOutput> outputs = List.of(worker.runMap(program, 0), worker.runMap(program, 1));
+      SingleReduce reduce = worker.createReduce(program, 0, 2);
+      for (int mapIndex = 0; mapIndex < 2; mapIndex++) {
+        TaskFixture.deliverSegment(reduce, mapIndex, outputs.get(mapIndex).readSegment(0));
+      }
+      reduce.run();
+    }
+
+    assertThat(Files.readAllLines(worker.directory.resolve("attempt-2")))
+        .containsExactly("0\t\t\t2000", "1\t10.00\t1000\t2000", "2\t0.00\t0\t2000");
   }
 
   private void assertTotals(TaskFixture worker, int seed, int mapCount) throws IOException {
