@@ -101,6 +101,7 @@
 | Decision | Outcome |
 |---|---|
 | [Fair shares](decisions/fair-shares.md) | One small job of each user goes first. Beside a higher priority, small jobs get a tenth of the slots |
+| [Queues](decisions/queues.md) | One sort key before the rank, and one rule in preemption. Usage is a field of the logged times |
 | [Preemption](decisions/preemption.md) | A scheduling pass never preempts what it has started |
 | [Shared scans](decisions/shared-scans.md) | Other jobs' maps of a split run next on the host that has just read it |
 | [When reducers start](decisions/reducer-start.md) | Early reducers against late ones, before they lent their slots |

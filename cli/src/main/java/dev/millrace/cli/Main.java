@@ -1,9 +1,11 @@
 package dev.millrace.cli;
 
 import dev.millrace.cli.admin.DrainCommand;
+import dev.millrace.cli.admin.QueueCommand;
 import dev.millrace.cli.admin.ReceiptsCommand;
 import dev.millrace.cli.admin.TokenCommand;
 import dev.millrace.cli.admin.UiCommand;
+import dev.millrace.cli.admin.UsageCommand;
 import dev.millrace.cli.admin.WorkersCommand;
 import dev.millrace.cli.cluster.ClusterCommand;
 import dev.millrace.cli.generate.DemoCommand;
@@ -111,6 +113,8 @@ public final class Main {
         DrainCommand.class,
         UiCommand.class,
         TokenCommand.class,
+        QueueCommand.class,
+        UsageCommand.class,
         KeysCommand.class,
         CoordinatorCommand.class,
         WorkerCommand.class,

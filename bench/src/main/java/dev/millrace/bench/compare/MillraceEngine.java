@@ -83,6 +83,7 @@ record MillraceEngine(
                 null,
                 null,
                 null,
+                null,
                 null));
     while (!status.summary().state().isTerminal()) {
       status = client.awaitJob(jobId, WAIT_MILLIS);

@@ -99,6 +99,7 @@ final class CoordinatorNodes implements AutoCloseable {
             null,
             verify,
             null,
+            null,
             null));
   }
 

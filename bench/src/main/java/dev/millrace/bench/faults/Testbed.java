@@ -149,6 +149,7 @@ final class Testbed implements AutoCloseable {
             null,
             null,
             null,
+            null,
             null));
     return new SubmittedJob(id, spec);
   }

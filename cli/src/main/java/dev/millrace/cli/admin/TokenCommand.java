@@ -35,10 +35,15 @@ public final class TokenCommand {
           boolean administrator,
       @Option(names = "--monitoring", description = "Allow it only to read metrics and progress.")
           boolean monitoring,
+      @Option(
+              names = "--queue",
+              paramLabel = "NAME",
+              description = "A queue that it may use; the first is its default. Default: default.")
+          @Nullable List<String> queues,
       @Mixin ConnectionOptions connection,
       @Mixin JsonOption json)
       throws IOException {
-    var request = new TokenRequest(user, administrator, monitoring, maxPriority);
+    var request = new TokenRequest(user, administrator, monitoring, maxPriority, queues);
     json.printResult(connection.createClient().issueToken(request), IssuedToken::token);
   }
 
@@ -60,14 +65,15 @@ public final class TokenCommand {
   }
 
   private static String formatTokens(List<TokenView> tokens) {
-    Table table = new Table().addRow("ID", "USER", "ROLE", "MAX PRIORITY", "ISSUED");
+    Table table = new Table().addRow("ID", "USER", "ROLE", "MAX PRIORITY", "ISSUED", "QUEUES");
     for (TokenView token : tokens) {
       table.addRow(
           token.id(),
           token.user(),
           token.administrator() ? "admin" : token.monitoring() ? "monitoring" : "user",
           token.maxPriority(),
-          Formats.formatTime(token.issueEpochMillis()));
+          Formats.formatTime(token.issueEpochMillis()),
+          token.queues() == null ? "" : String.join(",", token.queues()));
     }
     return table.toString();
   }

@@ -11,8 +11,10 @@ import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.JobReport;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.JobSummary;
+import dev.millrace.coordinator.core.view.QueueView;
 import dev.millrace.coordinator.core.view.RunSummary;
 import dev.millrace.coordinator.core.view.TokenView;
+import dev.millrace.coordinator.core.view.UsageView;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.coordinator.http.api.ApiLimits;
 import dev.millrace.coordinator.http.api.DrainChange;
@@ -21,6 +23,7 @@ import dev.millrace.coordinator.http.api.IssuedToken;
 import dev.millrace.coordinator.http.api.JobSubmission;
 import dev.millrace.coordinator.http.api.Json;
 import dev.millrace.coordinator.http.api.PriorityChange;
+import dev.millrace.coordinator.http.api.QueueChange;
 import dev.millrace.coordinator.http.api.TokenRequest;
 import dev.millrace.coordinator.server.AttemptLog;
 import dev.millrace.coordinator.server.Leadership;
@@ -185,6 +188,18 @@ public final class ApiClient {
 
   public IssuedToken issueToken(TokenRequest request) {
     return sendRequest("POST", "/tokens", request, IssuedToken.class);
+  }
+
+  public QueueView setQueue(String name, QueueChange change) {
+    return sendRequest("PUT", "/queues/" + encodeSegment(name), change, QueueView.class);
+  }
+
+  public List<QueueView> listQueues() {
+    return List.of(sendRequest("GET", "/queues", null, QueueView[].class));
+  }
+
+  public List<UsageView> listUsage() {
+    return List.of(sendRequest("GET", "/usage", null, UsageView[].class));
   }
 
   public Caller getCaller() {

@@ -46,6 +46,9 @@ public final class SchedulingOptions {
       description = "0 to 9; higher preempts lower. Default: 4.")
   private @Nullable Integer priority;
 
+  @Option(names = "--queue", paramLabel = "NAME", description = "Default: the token's first queue.")
+  private @Nullable String queue;
+
   @Option(
       names = "--deadline",
       paramLabel = "TIME",
@@ -149,7 +152,8 @@ public final class SchedulingOptions {
         job.allowEmptyInput(),
         verify,
         taskMemoryBytes,
-        OutputPaths.readUmask());
+        OutputPaths.readUmask(),
+        queue);
   }
 
   private String getName(JobDefinition job) {

@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.event.Request;
+import dev.millrace.coordinator.core.view.QueueView;
 import dev.millrace.coordinator.core.view.TokenView;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.coordinator.http.api.ApiLimits;
 import dev.millrace.coordinator.http.api.DrainChange;
 import dev.millrace.coordinator.http.api.ErrorCode;
 import dev.millrace.coordinator.http.api.IssuedToken;
+import dev.millrace.coordinator.http.api.QueueChange;
 import dev.millrace.coordinator.http.api.TokenRequest;
 import dev.millrace.coordinator.server.CoordinatorService;
 import java.io.IOException;
@@ -35,6 +37,9 @@ record AdministrationRoutes(CoordinatorService service, SubmissionPolicy policy)
             "GET",
             "/tokens",
             request -> Reply.ofJson(service.call(new Request.ListTokens(request.caller())))),
+        Route.ofApi("GET", "/queues", _ -> Reply.ofJson(service.call(new Request.ListQueues()))),
+        Route.ofApi("PUT", "/queues/{id}", this::setQueue),
+        Route.ofApi("GET", "/usage", _ -> Reply.ofJson(service.call(new Request.ListUsage()))),
         Route.ofApi("DELETE", "/receipts", this::expireReceipts),
         Route.ofApi("POST", "/tokens", this::issueToken),
         Route.ofApi("DELETE", "/tokens/{id}", this::revokeToken));
@@ -57,6 +62,20 @@ record AdministrationRoutes(CoordinatorService service, SubmissionPolicy policy)
     LOG.info(
         "User {} set draining={} on worker {}", request.caller().user(), draining, worker.id());
     return Reply.ofJson(worker);
+  }
+
+  private Reply setQueue(ApiRequest request) throws IOException {
+    QueueChange change = request.parseBody(QueueChange.class);
+    QueueView queue =
+        service.call(
+            request.addIdempotencyKey(
+                new Request.SetQueue(
+                    request.caller(),
+                    request.pathVariable(),
+                    change.minPercent(),
+                    change.maxPercent())));
+    LOG.info("User {} set {}", request.caller().user(), queue);
+    return Reply.ofJson(queue);
   }
 
   private Reply expireReceipts(ApiRequest request) {
@@ -122,12 +141,14 @@ record AdministrationRoutes(CoordinatorService service, SubmissionPolicy policy)
         throw new ApiException(
             ErrorCode.INVALID, "a monitoring token has neither administrator nor maxPriority");
       }
-      return new Caller(user, false, 0, true);
+      return new Caller(user, false, 0, true, List.of());
     }
     int defaultPriority =
         body.administrator() ? ApiLimits.MAX_PRIORITY : ApiLimits.DEFAULT_USER_MAX_PRIORITY;
     int maxPriority = requireNonNullElse(body.maxPriority(), defaultPriority);
     ApiException.requireRange("maxPriority", maxPriority, 0, ApiLimits.MAX_PRIORITY);
-    return new Caller(user, body.administrator(), maxPriority);
+    List<String> queues = requireNonNullElse(body.queues(), List.of());
+    queues.forEach(queue -> ApiException.requireField("an element of queues", queue));
+    return new Caller(user, body.administrator(), maxPriority, false, queues);
   }
 }

@@ -3,6 +3,8 @@ package dev.millrace.coordinator.http;
 import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.view.AttemptCounts;
 import dev.millrace.coordinator.core.view.ClusterMetrics;
+import dev.millrace.coordinator.core.view.QueueView;
+import dev.millrace.coordinator.core.view.UsageView;
 import dev.millrace.coordinator.server.CoordinatorService;
 import dev.millrace.coordinator.server.LogLatency;
 import dev.millrace.coordinator.server.NotLeaderException;
@@ -15,6 +17,7 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.List;
 
 /** The metrics of this process and, on the leader only, of the cluster. */
 final class PrometheusMetrics {
@@ -36,8 +39,10 @@ final class PrometheusMetrics {
 
   String scrapeText() {
     try {
-      return new ClusterSample()
-              .formatText(service.call(new Request.GetMetrics()), service.getLogLatency())
+      var sample = new ClusterSample();
+      sample.addQueues(
+          service.call(new Request.ListQueues()), service.call(new Request.ListUsage()));
+      return sample.formatText(service.call(new Request.GetMetrics()), service.getLogLatency())
           + processRegistry.scrape();
     } catch (NotLeaderException e) {
       return processRegistry.scrape();
@@ -48,6 +53,27 @@ final class PrometheusMetrics {
   private static final class ClusterSample {
     private final PrometheusMeterRegistry registry =
         new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+    void addQueues(List<QueueView> queues, List<UsageView> usage) {
+      for (QueueView queue : queues) {
+        addGauge(
+            "queue.slots",
+            "Slots that a queue's jobs hold",
+            queue.heldSlots(),
+            "queue",
+            queue.name());
+      }
+      for (UsageView row : usage) {
+        addCounter(
+            "usage.slot.seconds",
+            "Slot time of jobs",
+            row.slotMillis() / 1000.0,
+            "queue",
+            row.queue(),
+            "user",
+            row.user());
+      }
+    }
 
     String formatText(ClusterMetrics cluster, LogLatency log) {
       addGauge("epoch", "Increases with each change of leader", cluster.epoch());
@@ -94,13 +120,17 @@ final class PrometheusMetrics {
       return registry.scrape();
     }
 
-    private void addGauge(String name, String description, Number value) {
-      Gauge.builder("millrace." + name, () -> value).description(description).register(registry);
+    private void addGauge(String name, String description, Number value, String... tags) {
+      Gauge.builder("millrace." + name, () -> value)
+          .description(description)
+          .tags(tags)
+          .register(registry);
     }
 
-    private void addCounter(String name, String description, Number value) {
+    private void addCounter(String name, String description, Number value, String... tags) {
       Counter.builder("millrace." + name)
           .description(description)
+          .tags(tags)
           .register(registry)
           .increment(value.doubleValue());
     }

@@ -60,6 +60,7 @@ final class SubmissionDecoder {
             .setJobId(id)
             .setName(requireNonNullElse(job.name(), id))
             .setUser(caller.user())
+            .setQueue(requireNonNullElse(job.queue(), ""))
             .setProgram(decodeProgram(requireField("program", job.program())))
             .setOutputUri(requireAbsoluteUri("outputUri", job.outputUri()))
             .setPriority(requireNonNullElse(job.priority(), defaultPriority))

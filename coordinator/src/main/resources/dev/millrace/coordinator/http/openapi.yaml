@@ -91,6 +91,37 @@ paths:
           description: Success
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/RunSummary"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/queues:
+    get:
+      operationId: listQueues
+      summary: List the queues
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/QueueView"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/queues/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    put:
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/QueueChange"}}}
+      operationId: setQueue
+      summary: Create or change a queue, as an administrator
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/QueueView"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/usage:
+    get:
+      operationId: listUsage
+      summary: List the slot time of all jobs so far, by queue and user
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/UsageView"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/receipts:
     delete:
       operationId: expireReceipts
@@ -359,6 +390,7 @@ components:
         administrator: {type: boolean}
         maxPriority: {type: integer}
         monitoring: {type: boolean}
+        queues: {type: array, items: {type: string}}
     ClusterMetrics:
       type: object
       properties:
@@ -431,6 +463,24 @@ components:
         settings: {type: object, additionalProperties: {type: string}}
         buildId: {type: string}
         commitId: {type: string}
+    QueueChange:
+      type: object
+      properties:
+        minPercent: {type: integer}
+        maxPercent: {type: integer}
+    QueueView:
+      type: object
+      properties:
+        name: {type: string}
+        minPercent: {type: integer}
+        maxPercent: {type: integer}
+        heldSlots: {type: integer}
+    UsageView:
+      type: object
+      properties:
+        queue: {type: string}
+        user: {type: string}
+        slotMillis: {type: integer, format: int64}
     RunSummary:
       type: object
       properties:
@@ -522,6 +572,7 @@ components:
         verify: {$ref: "#/components/schemas/Verify"}
         taskMemoryBytes: {type: integer, format: int64}
         umask: {type: integer, description: "Permission bits that a new output must not have; 63 is octal 077"}
+        queue: {type: string}
     JobSummary:
       type: object
       properties:
@@ -649,6 +700,7 @@ components:
         administrator: {type: boolean}
         monitoring: {type: boolean}
         maxPriority: {type: integer}
+        queues: {type: array, items: {type: string}}
     TokenView:
       type: object
       properties:
@@ -658,6 +710,7 @@ components:
         monitoring: {type: boolean}
         maxPriority: {type: integer}
         issueEpochMillis: {type: integer, format: int64}
+        queues: {type: array, items: {type: string}}
     UnfinishedPartition:
       type: object
       properties:

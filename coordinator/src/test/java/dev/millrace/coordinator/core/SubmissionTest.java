@@ -286,7 +286,7 @@ class SubmissionTest {
         run -> limited.sendRequest(new Request.ConfirmReceipt(run.getSubmission().getJob())));
     limited.runFor(100);
 
-    assertThat(limited.compactLog()).isEqualTo(2 + 3 * 2);
+    assertThat(limited.compactLog()).isEqualTo(3 + 3 * 2);
     limited.restartCoordinator();
     assertThat(limited.sendRequest(new Request.ListJobs()))
         .extracting(JobSummary::id)

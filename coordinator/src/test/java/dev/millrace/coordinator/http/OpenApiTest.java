@@ -7,14 +7,17 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.view.ClusterMetrics;
 import dev.millrace.coordinator.core.view.JobReport;
+import dev.millrace.coordinator.core.view.QueueView;
 import dev.millrace.coordinator.core.view.RunSummary;
 import dev.millrace.coordinator.core.view.TokenView;
+import dev.millrace.coordinator.core.view.UsageView;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.coordinator.http.api.ApiError;
 import dev.millrace.coordinator.http.api.DrainChange;
 import dev.millrace.coordinator.http.api.IssuedToken;
 import dev.millrace.coordinator.http.api.JobSubmission;
 import dev.millrace.coordinator.http.api.PriorityChange;
+import dev.millrace.coordinator.http.api.QueueChange;
 import dev.millrace.coordinator.http.api.TokenRequest;
 import dev.millrace.coordinator.server.AttemptLog;
 import dev.millrace.coordinator.server.Leadership;
@@ -46,6 +49,9 @@ class OpenApiTest {
           Leadership.class,
           PriorityChange.class,
           RunSummary.class,
+          QueueChange.class,
+          QueueView.class,
+          UsageView.class,
           TokenRequest.class,
           TokenView.class,
           WorkerView.class);

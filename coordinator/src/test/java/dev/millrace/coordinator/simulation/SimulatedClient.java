@@ -6,13 +6,14 @@ import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.storage.StoragePath;
+import java.util.List;
 
 /** Submits one job and polls it, through any process that believes that it leads. */
 final class SimulatedClient {
   private final Simulation simulation;
   private final EventLoop loop;
   private final SimulatedJob job;
-  private final Caller caller;
+  private Caller caller;
   private final double cancelRate;
   private final double occupyOutputRate;
   private boolean accepted;
@@ -26,6 +27,10 @@ final class SimulatedClient {
     cancelRate = loop.drawBoolean(0.15) ? 0.1 : 0;
     occupyOutputRate = loop.drawBoolean(0.15) ? 0.3 : 0;
     loop.scheduleAction(loop.drawMillis(50, 4_000), this::sendNextRequest);
+  }
+
+  void setQueue(String name) {
+    caller = new Caller(caller.user(), false, caller.maxPriority(), false, List.of(name));
   }
 
   String describeLastReply() {

@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.simulation;
 
+import dev.millrace.coordinator.core.event.Caller;
+import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.message.JobKey;
@@ -90,6 +92,28 @@ final class Simulation {
         runUntil(() -> findLeftovers().isEmpty()), () -> "files remain in " + findLeftovers());
     jobsById.values().forEach(job -> job.checker.checkOutputLocation(files));
     jobsById.values().forEach(job -> countEvent("jobs " + job.checker.getOutcome()));
+  }
+
+  /** Puts each job into one of two queues, whose limits an administrator keeps changing. */
+  void enableQueues() {
+    List<String> names = List.of("default", "team");
+    clients.forEach(client -> client.setQueue(loop.drawElement(names)));
+    changeQueue(names);
+  }
+
+  private void changeQueue(List<String> names) {
+    loop.scheduleAction(
+        loop.drawMillis(100, faults.isActive() ? 3_000 : 60_000), () -> changeQueue(names));
+    SimulatedLeader leader = drawLeader();
+    int minPercent = 25 * loop.random.nextInt(4);
+    int maxPercent = Math.clamp(minPercent + 25L * loop.random.nextInt(3), 1, 100);
+    if (leader != null) {
+      var change =
+          new Request.SetQueue(
+              new Caller("admin", true, 9), loop.drawElement(names), minPercent, maxPercent);
+      leader.sendRequest(
+          change, reply -> countEvent("queue changes " + reply.getClass().getSimpleName()));
+    }
   }
 
   SimulatedJob getJob(JobKey key) {

@@ -1,8 +1,10 @@
 package dev.millrace.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,6 +55,20 @@ class SimulationTest {
               "power losses",
               "worker crashes");
     }
+  }
+
+  @Test
+  void invariantsHoldWhileQueuesChange() {
+    Set<String> events = new HashSet<>();
+    for (long seed = 1; seed <= Long.getLong("simulation.queueSeedCount", 150); seed++) {
+      Scenario scenario =
+          seed % 3 == 0 ? Scenario.fromSeed(seed).withContention() : Scenario.fromSeed(seed);
+      var simulation = new Simulation(scenario, null);
+      simulation.enableQueues();
+      assertThatCode(simulation::run).as("seed %d", seed).doesNotThrowAnyException();
+      events.addAll(simulation.eventCounts.keySet());
+    }
+    assertThat(events).contains("queue changes Reply", "queue changes Reject", "jobs COMMITTED");
   }
 
   /**

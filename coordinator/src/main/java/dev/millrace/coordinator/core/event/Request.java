@@ -5,7 +5,9 @@ import dev.millrace.coordinator.core.view.ClusterMetrics;
 import dev.millrace.coordinator.core.view.JobReport;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.JobSummary;
+import dev.millrace.coordinator.core.view.QueueView;
 import dev.millrace.coordinator.core.view.TokenView;
+import dev.millrace.coordinator.core.view.UsageView;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobSubmitted;
@@ -78,6 +80,15 @@ public sealed interface Request<T> {
       this(caller, workerId, draining, null);
     }
   }
+
+  /** Creates or changes a queue. A null limit stays as it is. Requires an administrator. */
+  record SetQueue(
+      Caller caller, String name, @Nullable Integer minPercent, @Nullable Integer maxPercent)
+      implements Request<QueueView> {}
+
+  record ListQueues() implements Request<List<QueueView>> {}
+
+  record ListUsage() implements Request<List<UsageView>> {}
 
   record GetMetrics() implements Request<ClusterMetrics> {}
 

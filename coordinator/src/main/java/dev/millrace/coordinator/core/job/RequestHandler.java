@@ -43,6 +43,7 @@ public final class RequestHandler {
   private final JobQueries queries;
   private final JobAdmission admission;
   private final TokenRegistry tokens;
+  private final QueueRegistry queues;
   private final RequestDeduplicator deduplicator;
 
   public RequestHandler(
@@ -62,6 +63,7 @@ public final class RequestHandler {
     this.admission = admission;
     deduplicator = new RequestDeduplicator(state, outbox);
     tokens = new TokenRegistry(state, outbox, deduplicator);
+    queues = new QueueRegistry(state, outbox, deduplicator, scheduler);
   }
 
   public void handleRequest(long requestId, Request<?> request) {
@@ -75,7 +77,8 @@ public final class RequestHandler {
   private void routeRequest(long id, Request<?> request, String idempotencyKey) {
     switch (request) {
       case Request.Idempotent<?> keyed -> routeRequest(id, keyed.change(), keyed.idempotencyKey());
-      case Request.SubmitJob(Caller caller, JobRequest job) -> admission.submitJob(id, caller, job);
+      case Request.SubmitJob(Caller caller, JobRequest job) ->
+          admission.submitJob(id, caller, queues.assignQueue(caller, job));
       case Request.CancelJob(Caller caller, String jobId) -> {
         // It never counts as applied, because storage may have delayed or overruled it.
         bindToRun(new RequestTable.Key(caller.user(), "cancel", jobId, idempotencyKey));
@@ -124,9 +127,15 @@ public final class RequestHandler {
       case Request.DrainWorker drain ->
           sendReplyWhenDurable(id, drainWorker(drain, idempotencyKey));
       case Request.GetMetrics() -> outbox.sendReply(id, buildMetrics());
-      case Request.IssueToken issue ->
-          sendReplyWhenDurable(
-              id, tokens.issueToken(issue, idempotencyKey, clock.getEpochMillis()));
+      case Request.SetQueue change ->
+          sendReplyWhenDurable(id, queues.setQueue(change, idempotencyKey));
+      case Request.ListQueues() -> outbox.sendReply(id, queues.listQueues());
+      case Request.ListUsage() ->
+          outbox.sendReply(id, state.getQueues().listUsage(state.getActiveJobs()));
+      case Request.IssueToken issue -> {
+        issue.owner().queues().forEach(queues::requireQueue);
+        sendReplyWhenDurable(id, tokens.issueToken(issue, idempotencyKey, clock.getEpochMillis()));
+      }
       case Request.RevokeToken(Caller caller, String tokenId) ->
           sendReplyWhenDurable(id, tokens.revokeToken(caller, tokenId, idempotencyKey));
       case Request.ListTokens(Caller caller) -> outbox.sendReply(id, tokens.listTokens(caller));

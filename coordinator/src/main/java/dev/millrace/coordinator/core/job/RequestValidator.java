@@ -144,6 +144,7 @@ final class RequestValidator {
         .clearSealedCatalogOptions()
         .clearAllowEmptyInput()
         .clearPriority()
+        .clearQueue()
         .clearDeadlineEpochMillis()
         .clearBackupsEnabled()
         .clearMaxAttempts()
@@ -159,7 +160,7 @@ final class RequestValidator {
         subject + " must be from 0 to " + maximum + ", but is " + value);
   }
 
-  private static void requireValid(boolean condition, String message) {
+  static void requireValid(boolean condition, String message) {
     if (!condition) {
       throw new RequestRejectedException(RejectionReason.INVALID, message);
     }

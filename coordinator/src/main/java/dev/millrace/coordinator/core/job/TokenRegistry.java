@@ -48,6 +48,7 @@ record TokenRegistry(DurableState state, Outbox outbox, RequestDeduplicator dedu
             .setAdministrator(owner.administrator())
             .setMaxPriority(owner.maxPriority())
             .setMonitoring(owner.monitoring())
+            .addAllQueues(owner.queues())
             .setIssueEpochMillis(nowMillis)
             .build();
     outbox.appendRecord(LogRecord.newBuilder().setTokenIssued(token));
@@ -90,7 +91,8 @@ record TokenRegistry(DurableState state, Outbox outbox, RequestDeduplicator dedu
                     token.getUser(),
                     token.getAdministrator(),
                     token.getMaxPriority(),
-                    token.getMonitoring()));
+                    token.getMonitoring(),
+                    List.copyOf(token.getQueuesList())));
   }
 
   private static TokenView toView(TokenIssued token) {
@@ -100,6 +102,7 @@ record TokenRegistry(DurableState state, Outbox outbox, RequestDeduplicator dedu
         token.getAdministrator(),
         token.getMonitoring(),
         token.getMaxPriority(),
-        token.getIssueEpochMillis());
+        token.getIssueEpochMillis(),
+        List.copyOf(token.getQueuesList()));
   }
 }

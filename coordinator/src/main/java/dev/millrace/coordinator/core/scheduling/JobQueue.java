@@ -6,6 +6,7 @@ import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.state.QueueTable;
 import dev.millrace.coordinator.core.status.EndEstimate;
 import dev.millrace.coordinator.core.status.EndEstimator;
 import java.util.Comparator;
@@ -43,6 +44,8 @@ final class JobQueue implements GraphListener {
   /** A small job that runs longer than this is slow for its size, and leaves the quota. */
   private static final long SMALL_JOB_QUOTA_MILLIS = 10_000;
 
+  private static final long BLOCKED_MAP_TIMEOUT_MILLIS = 5_000;
+
   /**
    * The sort keys of a job, constant while it is in the ordered sets.
    *
@@ -70,6 +73,23 @@ final class JobQueue implements GraphListener {
       return demandRank == getRank();
     }
 
+    QueueLoad getQueue() {
+      return share.key.queue();
+    }
+
+    boolean isBelowMinimum() {
+      return isRunnable() && getQueue().countSurplusSlots() < 0;
+    }
+
+    /** One map may exceed the maximum, if the reducers that fill it would wait for it forever. */
+    boolean isAtMaximum() {
+      return getQueue().isAtMaximum()
+          && !(slotCount > 0
+              && job.getMaps().equals(job.findRunnableStage())
+              && job.getMaps().getRunning().isEmpty()
+              && state.slotWait().getElapsedMillis() >= BLOCKED_MAP_TIMEOUT_MILLIS);
+    }
+
     int getLowestHeldRank() {
       return waitingCount > 0 ? waitingRank : getRank();
     }
@@ -90,9 +110,9 @@ final class JobQueue implements GraphListener {
     }
   }
 
-  private record ShareKey(int rank, String user) {}
+  private record ShareKey(int rank, String user, QueueLoad queue) {}
 
-  /** One user's jobs at one rank. */
+  /** One user's jobs at one rank, in one queue. */
   static final class Share {
     private final ShareKey key;
     private final NavigableSet<Entry> demand =
@@ -119,19 +139,26 @@ final class JobQueue implements GraphListener {
           .thenComparing(entry -> !entry.job().isSmall())
           .thenComparing(BY_ORDER);
 
+  private static final Comparator<Entry> BY_QUEUE =
+      Comparator.comparingInt(entry -> entry.isBelowMinimum() ? -1 : entry.isAtMaximum() ? 1 : 0);
+
   // These two compare the first jobs of different shares.
   private static final Comparator<Entry> BY_SHARE =
-      BY_DEMAND_RANK
+      BY_QUEUE
+          .thenComparing(BY_DEMAND_RANK)
           .thenComparing(entry -> !entry.isFirstSmallJob())
           .thenComparingInt(entry -> entry.share().slotCount)
           .thenComparing(BY_ORDER);
   private static final Comparator<Entry> BY_QUOTA_SHARE =
-      BY_DEMAND_RANK
+      BY_QUEUE
+          .thenComparing(BY_DEMAND_RANK)
           .thenComparingInt(entry -> entry.share().smallJobSlotCount)
           .thenComparing(BY_SIZE);
 
   private final LogicalClock clock;
   private final Cluster cluster;
+  private final QueueTable queues;
+  private final Map<String, QueueLoad> queueLoads = new HashMap<>();
   private final Map<Job, Entry> entries = new HashMap<>();
   private final Map<Job, QueuedJob> states = new LinkedHashMap<>();
   private final Set<Job> urgentJobs = new HashSet<>();
@@ -143,7 +170,8 @@ final class JobQueue implements GraphListener {
   private final Set<Job> borrowingJobs = new LinkedHashSet<>();
   private int quotaSlotCount;
 
-  JobQueue(LogicalClock clock, Cluster cluster) {
+  JobQueue(LogicalClock clock, Cluster cluster, QueueTable queues) {
+    this.queues = queues;
     this.cluster = cluster;
     this.clock = clock;
   }
@@ -201,6 +229,10 @@ final class JobQueue implements GraphListener {
     return entries.get(job);
   }
 
+  QueueLoad getQueueLoad(String name) {
+    return queueLoads.computeIfAbsent(name, _ -> new QueueLoad(name, queues, cluster));
+  }
+
   QueuedJob getState(Job job) {
     return states.computeIfAbsent(job, _ -> new QueuedJob(clock));
   }
@@ -216,7 +248,8 @@ final class JobQueue implements GraphListener {
     updateEntries();
     Entry small =
         countFreeQuotaSlots() > 0 ? findFirst(share -> share.quotaDemand, BY_QUOTA_SHARE) : null;
-    return small != null ? small : findFirst(share -> share.demand, BY_SHARE);
+    Entry first = findFirst(share -> share.demand, BY_SHARE);
+    return small != null && (first == null || BY_QUEUE.compare(small, first) <= 0) ? small : first;
   }
 
   private @Nullable Entry findFirst(
@@ -277,7 +310,12 @@ final class JobQueue implements GraphListener {
     int stageRank = wouldWait ? waitingRank : rank;
     state.age().setRunning(state.age().isRunning() || job.getHeldSlotCount() > 0);
     Share share =
-        shares.computeIfAbsent(new ShareKey(rank, ledger.getRequest().getUser()), Share::new);
+        shares.computeIfAbsent(
+            new ShareKey(
+                rank,
+                ledger.getRequest().getUser(),
+                getQueueLoad(QueueTable.getQueueName(ledger.getRequest()))),
+            Share::new);
     Entry entry =
         new Entry(
             job,
@@ -325,6 +363,7 @@ final class JobQueue implements GraphListener {
     Share share = entry.share();
     share.jobCount += sign;
     share.slotCount += slotCount;
+    entry.getQueue().slotCount += slotCount;
     share.smallJobSlotCount += entry.job().isSmall() ? slotCount : 0;
     quotaSlotCount += entry.usesQuota() ? slotCount : 0;
   }

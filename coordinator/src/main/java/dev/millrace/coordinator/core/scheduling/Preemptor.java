@@ -84,7 +84,9 @@ final class Preemptor {
    * Frees all slots that one task of {@code entry} needs and returns that match, or returns null.
    */
   Placement.@Nullable Match tryPreempt(JobQueue.Entry entry, Placement placement) {
-    if (!queue.hasAttemptsBelow(entry.demandRank()) && !isStarved(entry)) {
+    if (!queue.hasAttemptsBelow(entry.demandRank())
+        && !isStarved(entry)
+        && !entry.isBelowMinimum()) {
       return null;
     }
     Predicate<Assignment> isVictim =
@@ -95,7 +97,7 @@ final class Preemptor {
                 && !other.getJob().equals(entry.job())
                 && mayPreempt(entry, other);
     Function<Worker, Placement.@Nullable Match> probe =
-        worker -> tryPreemptOn(worker, placement, isVictim);
+        worker -> tryPreemptOn(worker, placement, isVictim, entry.isAtMaximum());
     List<Iterable<Assignment>> candidates = listCandidates(entry, isVictim);
     Placement.Match match =
         BoundedScan.findFirst(
@@ -122,11 +124,21 @@ final class Preemptor {
   private List<Iterable<Assignment>> listCandidates(
       JobQueue.Entry entry, Predicate<Assignment> isVictim) {
     int starvedRank = entry.usesQuota() ? Integer.MAX_VALUE : entry.demandRank();
-    int maxRank = isStarved(entry) ? starvedRank : entry.demandRank() - 1;
+    int ownMaxRank = isStarved(entry) ? starvedRank : entry.demandRank() - 1;
+    int maxRank = entry.isBelowMinimum() ? Integer.MAX_VALUE : ownMaxRank;
     return queue
         .streamHolders()
         .takeWhile(holder -> holder.getLowestHeldRank() <= maxRank)
-        .filter(holder -> holder.waitingCount() > 0 || !isProtectedByQuota(holder, entry))
+        .filter(
+            holder ->
+                holder.getQueue().equals(entry.getQueue())
+                    ? holder.getLowestHeldRank() <= ownMaxRank
+                    : mayTakeFromQueue(entry, holder, 1))
+        .filter(
+            holder ->
+                holder.waitingCount() > 0
+                    || !isProtectedByQuota(holder, entry)
+                    || entry.isBelowMinimum())
         .limit(MAX_SCANNED_JOBS)
         .map(JobQueue.Entry::job)
         .flatMap(
@@ -146,7 +158,7 @@ final class Preemptor {
   }
 
   private Placement.@Nullable Match tryPreemptOn(
-      Worker worker, Placement placement, Predicate<Assignment> isVictim) {
+      Worker worker, Placement placement, Predicate<Assignment> isVictim, boolean isAtMaximum) {
     Job job = placement.getStage().getJob();
     StorageProbes probes = job.getAttachment(STORAGE_PROBES);
     JobWorker jobWorker = job.findJobWorker(worker);
@@ -157,6 +169,9 @@ final class Preemptor {
     // Queued assignments count too, because the worker would give the freed slots to them.
     List<Assignment> running = graph.listAssignments(worker);
     int missingCount = countSlots(running) + job.countSlots(worker) - worker.getSlotCount();
+    if (isAtMaximum) { // Idle slots are of no use to it.
+      missingCount = Math.max(missingCount, job.countSlots(worker));
+    }
     List<Assignment> victims =
         running.stream()
             .filter(other -> other.getSlotCount() > 0 && isVictim.test(other))
@@ -189,11 +204,27 @@ final class Preemptor {
   /** Requires a {@code victim} of another job. */
   private boolean mayPreempt(JobQueue.Entry entry, Assignment victim) {
     JobQueue.Entry holder = requireNonNull(queue.findEntry(victim.getJob()));
+    if (!holder.getQueue().equals(entry.getQueue())) {
+      if (entry.isBelowMinimum()) {
+        return mayTakeFromQueue(entry, holder, victim.getSlotCount());
+      }
+      // Several victims together must not make the holder's queue take its slots back.
+      if (!mayTakeFromQueue(
+          entry, holder, entry.job().countSlots(victim.getWorker()) + victim.getSlotCount() - 1)) {
+        return false;
+      }
+    }
     if (isProtectedByQuota(holder, entry) && !isWaitingForMaps(victim)) {
       return false;
     }
     return getRank(victim) < entry.demandRank()
         || (isStarved(entry) && exceedsShare(holder, victim, entry));
+  }
+
+  private static boolean mayTakeFromQueue(
+      JobQueue.Entry entry, JobQueue.Entry holder, int slotCount) {
+    return !entry.isAtMaximum()
+        && (!holder.getQueue().hasMinimum() || holder.getQueue().countSurplusSlots() >= slotCount);
   }
 
   private boolean isProtectedByQuota(JobQueue.Entry holder, JobQueue.Entry entry) {

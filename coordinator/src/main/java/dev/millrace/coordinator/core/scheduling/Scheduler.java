@@ -117,7 +117,7 @@ public final class Scheduler {
     slowSources = new SlowSourcePolicy(cluster, liveness, graph, catalog, gate);
     diskSpace = new DiskSpacePolicy(clock, cluster, graph, catalog);
     grace = new FailoverGrace(config, state, clock, graph, gate);
-    queue = new JobQueue(clock, cluster);
+    queue = new JobQueue(clock, cluster, state.getQueues());
     assigner = new TaskAssigner(clock, cluster, estimator, graph, queue, scans, sampler);
     membership = new WorkerMembership(state, outbox, clock, cluster, liveness, graph, catalog);
     times = new TimeRecorder(outbox, clock, cluster);
@@ -174,6 +174,11 @@ public final class Scheduler {
   /** Must precede the deletion of those replicas. */
   public void abandonStorageReplicas(Job job) {
     catalog.abandonStorageReplicas(job);
+  }
+
+  public int countQueueSlots(String queueName) {
+    queue.updateEntries();
+    return queue.getQueueLoad(queueName).slotCount;
   }
 
   public void onPriorityChanged(JobKey key) {

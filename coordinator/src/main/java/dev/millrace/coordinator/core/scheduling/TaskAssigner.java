@@ -100,7 +100,9 @@ final class TaskAssigner {
         continue;
       }
       boolean slotsRemain =
-          cluster.getIdleWorkers().getHostCount() > 0 || queue.hasAttemptsBelow(entry.demandRank());
+          cluster.getIdleWorkers().getHostCount() > 0
+              || queue.hasAttemptsBelow(entry.demandRank())
+              || entry.isBelowMinimum();
       if (slotsRemain) {
         entry.state().localityWait().setRunning(true);
       }
@@ -140,6 +142,14 @@ final class TaskAssigner {
     if (isFirstWaveFull(job.getMaps()) || tailGuard.blocksStage(stage)) {
       entry.state().slotWait().restart();
       return false;
+    }
+    if (entry.isAtMaximum()) {
+      Placement replacement = createPlacement(stage, true);
+      Placement.Match match = preemptor.tryPreempt(entry, replacement);
+      if (match != null) {
+        startMatch(entry, replacement, match);
+      }
+      return match != null;
     }
     if (scans.isSharing(job)
         && cluster.getIdleWorkers().scanHealthyWorkers(worker -> startCachedMap(entry, worker))
@@ -256,6 +266,7 @@ final class TaskAssigner {
     boolean isDue =
         map.getJob().equals(due.job())
             || (entry.demandRank() == due.demandRank()
+                && entry.getQueue().equals(due.getQueue())
                 && scans.arePeers(due.job(), map.getJob())
                 && entry.countSurplusSlots(due)
                     <= MAX_SURPLUS_SLOT_FRACTION * cluster.getSlotCount());

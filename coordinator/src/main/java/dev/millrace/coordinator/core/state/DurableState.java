@@ -30,6 +30,7 @@ public final class DurableState {
   private final Map<String, JobLedger> jobsById = new HashMap<>();
   private final OutputReservations reservations = new OutputReservations();
   private final JobHistory history = new JobHistory();
+  private final QueueTable queues = new QueueTable();
   private final RequestTable requests = new RequestTable();
   private final Map<String, TokenIssued> tokensById = new LinkedHashMap<>();
   private final Map<String, TokenIssued> tokensByHash = new HashMap<>();
@@ -79,6 +80,8 @@ public final class DurableState {
           history.dueReceipts.put(
               record.getReceiptDue().getSubmission().getJob(), record.getReceiptDue());
       case RECEIPT_STORED -> history.dueReceipts.remove(record.getReceiptStored());
+      case QUEUE_SET -> queues.setLimits(record.getQueueSet());
+      case USAGE_TOTALS -> queues.restoreUsage(record.getUsageTotals());
       case REPORT_TRIMMED -> history.trimReport(record.getReportTrimmed());
       case JOB_EVICTED -> history.removeJob(record.getJobEvicted());
       case TOKEN_ISSUED -> {
@@ -170,6 +173,7 @@ public final class DurableState {
       reservations.releasePath(job.getPlan().getOutputUri());
     }
     history.addJob(ended);
+    queues.addEndedJob(ended);
     requests.addSubmission(ended.getSubmission());
   }
 
@@ -197,6 +201,7 @@ public final class DurableState {
       snapshot.addRecord(LogRecord.newBuilder().setStagingTracked(staging));
     }
     history.writeSnapshot(snapshot);
+    queues.writeSnapshot(snapshot);
     jobsByKey.values().forEach(job -> job.writeSnapshot(snapshot));
     history.commits.writeSnapshot(snapshot);
     requests.writeSnapshot(snapshot);
@@ -230,6 +235,10 @@ public final class DurableState {
 
   public Collection<UnownedStaging> getUnownedStaging() {
     return Collections.unmodifiableCollection(unownedStaging.values());
+  }
+
+  public QueueTable getQueues() {
+    return queues;
   }
 
   public RequestTable getRequests() {

@@ -1,5 +1,8 @@
 package dev.millrace.coordinator.core.view;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** A user token, without its secret. */
 public record TokenView(
     String id,
@@ -7,4 +10,5 @@ public record TokenView(
     boolean administrator,
     boolean monitoring,
     int maxPriority,
-    long issueEpochMillis) {}
+    long issueEpochMillis,
+    @Nullable List<String> queues) {}

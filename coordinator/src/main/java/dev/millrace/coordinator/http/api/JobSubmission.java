@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.http.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,8 @@ public record JobSubmission(
     @Nullable Boolean allowEmptyInput,
     @Nullable Verify verify,
     @Nullable Long taskMemoryBytes,
-    @Nullable Integer umask) {
+    @Nullable Integer umask,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String queue) {
   /** Which tasks run twice, so that a different digest fails the job. */
   public enum Verify {
     SAMPLE,

@@ -1,0 +1,39 @@
+package dev.millrace.coordinator.core.scheduling;
+
+import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.state.QueueTable;
+
+/** The slots that the jobs of one queue hold, against that queue's current limits. */
+final class QueueLoad {
+  private final String name;
+  private final QueueTable queues;
+  private final Cluster cluster;
+
+  int slotCount;
+
+  QueueLoad(String name, QueueTable queues, Cluster cluster) {
+    this.name = name;
+    this.queues = queues;
+    this.cluster = cluster;
+  }
+
+  /** Returns the slots that it holds above its minimum, or a negative number for those it lacks. */
+  int countSurplusSlots() {
+    return slotCount - toSlotCount(queues.getLimits(name).getMinPercent());
+  }
+
+  boolean hasMinimum() {
+    return queues.getLimits(name).getMinPercent() > 0;
+  }
+
+  /** Without a maximum, assignments that wait at their workers may exceed the cluster's slots. */
+  boolean isAtMaximum() {
+    int maxPercent = queues.getLimits(name).getMaxPercent();
+    return maxPercent < 100 && slotCount >= toSlotCount(maxPercent);
+  }
+
+  /** Rounds down, so that all minimums fit, but not to nothing. */
+  private int toSlotCount(int percent) {
+    return percent == 0 ? 0 : Math.max(1, cluster.getSlotCount() * percent / 100);
+  }
+}

@@ -1,0 +1,96 @@
+package dev.millrace.coordinator.core;
+
+import static dev.millrace.coordinator.core.model.ModelCluster.ADMINISTRATOR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.coordinator.core.event.Caller;
+import dev.millrace.coordinator.core.event.RejectionReason;
+import dev.millrace.coordinator.core.event.Request;
+import dev.millrace.coordinator.core.model.ModelCluster;
+import dev.millrace.coordinator.core.model.ModelJob;
+import dev.millrace.coordinator.core.view.UsageView;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class QueueTest {
+  private final ModelCluster cluster = ModelCluster.withWorkers(20);
+
+  @Test
+  void aQueueGetsItsMinimumFromAHigherPriorityAndLendsItAgain() {
+    setQueue("billing", 40, 100);
+    ModelJob other = submitJob("other", "default", 8, 1_000);
+    cluster.runFor(2_000);
+    assertThat(countRunningMaps(other)).isEqualTo(20);
+
+    ModelJob bill = submitJob("bill", "billing", 0, 8);
+    cluster.runFor(1_000);
+    assertThat(countRunningMaps(bill)).isEqualTo(8);
+    cluster.compactLog();
+    cluster.restartCoordinator();
+    cluster.runFor(20_000);
+    assertThat(countRunningMaps(bill)).isEqualTo(8);
+
+    assertThat(cluster.awaitCommit(bill).attempts().preempted()).isZero();
+    cluster.runFor(1_000);
+    assertThat(countRunningMaps(other)).isEqualTo(20);
+    cluster.compactLog();
+    cluster.restartCoordinator();
+    UsageView usage = cluster.sendRequest(new Request.ListUsage()).getFirst();
+    assertThat(usage.queue() + " " + usage.user()).isEqualTo("billing bill");
+    assertThat(usage.slotMillis()).isBetween(8 * 58_000L, 8 * 62_000L);
+  }
+
+  @Test
+  void aQueueAtItsMaximumLeavesSlotsIdleAndPreemptsOnlyItself() {
+    setQueue("research", 0, 25);
+    ModelJob low = submitJob("low", "research", 1, 100);
+    ModelJob other = submitJob("other", "default", 0, 10);
+    cluster.runFor(10_000);
+    assertThat(List.of(low, other)).map(this::countRunningMaps).containsExactly(5, 10);
+
+    ModelJob high = submitJob("high", "research", 8, 100);
+    cluster.runFor(1_000);
+    assertThat(List.of(low, other, high)).map(this::countRunningMaps).containsExactly(0, 10, 5);
+
+    setQueue("research", null, 50);
+    cluster.runFor(2_000);
+    assertThat(countRunningMaps(high)).isEqualTo(10);
+  }
+
+  @Test
+  void refusesOtherQueuesAndImpossibleLimits() {
+    setQueue("billing", 70, 100);
+    var ana = new Caller("ana", false, 9);
+    var job = new ModelJob("job", 1, 0).request.setQueue("billing").build();
+
+    assertThat(List.of(new Request.SubmitJob(ana, job), new Request.SetQueue(ana, "own", 10, 100)))
+        .map(cluster::expectRejection)
+        .containsOnly(RejectionReason.FORBIDDEN);
+    assertThat(
+            List.of(
+                new Request.SetQueue(ADMINISTRATOR, "other", 31, 100),
+                new Request.SetQueue(ADMINISTRATOR, "billing", null, 60),
+                new Request.SubmitJob(ADMINISTRATOR, job.toBuilder().setQueue("unknown").build())))
+        .map(cluster::expectRejection)
+        .containsOnly(RejectionReason.INVALID);
+  }
+
+  private void setQueue(String name, Integer minPercent, Integer maxPercent) {
+    cluster.sendRequest(new Request.SetQueue(ADMINISTRATOR, name, minPercent, maxPercent));
+  }
+
+  private ModelJob submitJob(String name, String queue, int priority, int mapCount) {
+    var owner = new Caller(name, false, 9, false, List.of(queue));
+    cluster.sendRequest(new Request.IssueToken(ADMINISTRATOR, name, name, owner));
+    ModelJob job = new ModelJob(name, mapCount, 0);
+    job.mapCpuMillis = 60_000;
+    job.request.setUser(name).setPriority(priority).setBackupsEnabled(false);
+    Caller caller = cluster.sendRequest(new Request.Authenticate(name)).orElseThrow();
+    cluster.sendRequest(new Request.SubmitJob(caller, cluster.buildSubmission(job).job()));
+    return job;
+  }
+
+  private int countRunningMaps(ModelJob job) {
+    return cluster.getStatus(job).summary().maps().running();
+  }
+}
