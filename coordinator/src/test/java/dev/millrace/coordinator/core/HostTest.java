@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Policies for workers that share a machine with each other, or with storage. */
@@ -266,6 +267,22 @@ class HostTest {
                 .filter(index -> index % 10 == 0)
                 .distinct())
         .hasSize(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3000, 0", "8000, 1"})
+  void fetchesShowASlowReceiverOnlyIfThatLasts(int slowMillis, int expectedAvoidanceCount) {
+    cluster.addWorkers(20, 2);
+    ModelJob shuffle = new ModelJob("job", 100, 40);
+    shuffle.segmentBytes = 4 << 20;
+    shuffle.request.setBackupsEnabled(false);
+    cluster.submitJob(shuffle);
+    cluster.runUntil(() -> cluster.getStatus(shuffle).summary().maps().finished() == 100);
+
+    cluster.workers.getFirst().inboundSlowdown = 100;
+    cluster.runFor(slowMillis);
+
+    assertThat(cluster.listAvoidances()).hasSize(expectedAvoidanceCount);
   }
 
   @Test

@@ -71,11 +71,16 @@ public final class HostEstimator {
           case UNRECOGNIZED -> List.of();
         };
     // A sync takes seconds in which no byte moves, and a fetch can wait for a spill or for paging.
+    boolean isFetch = increment.getKind() == TransferKind.SHUFFLE_FETCH;
     boolean isContended =
         increment.getKind() == TransferKind.BLOCK_WRITE
-            || (increment.getKind() == TransferKind.SHUFFLE_FETCH
-                && path.stream().anyMatch(gauge -> gauge.host.hasSaturatedDisk()));
-    comparator.addFlow(path, byteCount, waitMillis, isContended);
+            || (isFetch && path.stream().anyMatch(gauge -> gauge.host.hasSaturatedDisk()));
+    // A reducer that lacks a processor, or waits for its last sources, looks like a slow receiver.
+    comparator.addFlow(
+        path,
+        byteCount,
+        waitMillis,
+        gauge -> isContended || (isFetch && gauge.resource == Resource.INBOUND_LINK));
     if (increment.getKind() == TransferKind.SHUFFLE_READ && waitMillis >= MIN_SHUFFLE_READ_MILLIS) {
       worker.recordShuffleRead();
     }
@@ -84,7 +89,10 @@ public final class HostEstimator {
   /** Records that an attempt has used a resource for {@code millis} at a relative speed. */
   public void recordSpeed(Worker worker, Resource resource, double speed, long millis) {
     comparator.addFlow(
-        List.of(worker.getOwnGauge(resource)), speed * (double) millis, (double) millis, false);
+        List.of(worker.getOwnGauge(resource)),
+        speed * (double) millis,
+        (double) millis,
+        _ -> false);
   }
 
   public void updateEstimates(int heartbeatIntervalMillis) {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,11 +65,11 @@ final class PeerComparator {
     return usages.keySet().stream();
   }
 
-  /** A contended flow may also have waited for work that no flow reports. */
-  void addFlow(List<Gauge> path, double amount, double waitMillis, boolean isContended) {
-    if (isContended) {
-      path.forEach(gauge -> contentionMillis.merge(gauge, waitMillis, Double::sum));
-    }
+  /** At a contended resource, the flow may also have waited for work that no flow reports. */
+  void addFlow(List<Gauge> path, double amount, double waitMillis, Predicate<Gauge> isContended) {
+    path.stream()
+        .filter(isContended)
+        .forEach(gauge -> contentionMillis.merge(gauge, waitMillis, Double::sum));
     flows.add(new Flow(path, amount, waitMillis));
     path.forEach(gauge -> getUsage(gauge).addSample(amount, waitMillis));
   }
