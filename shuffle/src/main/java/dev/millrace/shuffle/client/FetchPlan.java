@@ -100,9 +100,15 @@ final class FetchPlan {
     }
   }
 
-  /** Returns whether other requests have delivered all that the one to {@code source} could. */
+  /** Returns whether the request has only files that have arrived, or that need no storage now. */
   boolean isRequestObsolete(SourceState source) {
-    return source.requestedFiles.stream().allMatch(choice -> chooser.hasFetchedMember(choice.file));
+    return source.requestedFiles.stream()
+        .allMatch(
+            choice ->
+                chooser.hasFetchedMember(choice.file)
+                    || (choice.storageId != 0
+                        && choice.source.health == SourceState.Health.GOOD
+                        && !chooser.isCurrent(choice)));
   }
 
   void findReadySources(long tick) {

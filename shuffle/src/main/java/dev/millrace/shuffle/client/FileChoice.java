@@ -32,9 +32,16 @@ final class FileChoice {
             : file.info.getStorageId() == storageId);
   }
 
-  /** Returns whether it is in a request that needs no hedge. */
+  /**
+   * Returns whether it is in a request that needs no hedge. After a failover, storage is listed
+   * before the workers.
+   */
   boolean isArriving() {
-    return isRequested && source.health == SourceState.Health.GOOD && isListed();
+    return isRequested
+        && source.health == SourceState.Health.GOOD
+        && isListed()
+        && (storageId == 0
+            || file.sources.stream().allMatch(listed -> listed.hasLeft || listed.isSilent));
   }
 
   /** Lower is better. Storage ranks between a good source and a late one. */

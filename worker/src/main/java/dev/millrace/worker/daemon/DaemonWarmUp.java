@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,23 +21,20 @@ import org.slf4j.LoggerFactory;
  */
 final class DaemonWarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(DaemonWarmUp.class);
-  private static final int MERGE_COUNT = 2;
+
   private static final String MAPPED_JARS_GLOB = "{hadoop-client,millrace,protobuf}-*.jar";
 
   /** Keeps the pages resident of the classes that only a real NameNode's replies load. */
   private final List<ByteBuffer> mappedJars = new ArrayList<>();
 
   /** Has files in {@code directory} only during this call. */
-  void loadCode(Path directory, BooleanSupplier isIdle) {
+  void loadCode(Path directory) {
     try {
       LocalFiles.deleteRecursively(directory);
       mapJars();
-      for (int count = 0; count < MERGE_COUNT && isIdle.getAsBoolean(); count++) {
-        ExecutorTraining.exerciseMerge(directory);
-        if (count == 0 && isIdle.getAsBoolean()) {
-          HdfsTraining.exerciseClient(System.getenv());
-        }
-      }
+      ExecutorTraining.exerciseMerge(directory);
+      HdfsTraining.exerciseClient(System.getenv());
+      ExecutorTraining.exerciseMerge(directory); // Lets the compiler finish.
     } catch (IOException | RuntimeException | LinkageError e) {
       LOG.debug("The warm-up failed, so the first job's replicas are written later", e);
     }

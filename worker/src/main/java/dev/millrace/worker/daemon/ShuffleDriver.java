@@ -100,10 +100,6 @@ final class ShuffleDriver implements Shuffle {
     }
   }
 
-  boolean hasJobs() {
-    return !jobs.isEmpty();
-  }
-
   ShuffleKeys getKeys(JobKey job) {
     return getJob(job).keys();
   }

@@ -18,6 +18,7 @@ import dev.millrace.worker.disk.UserDirectories;
 import dev.millrace.worker.process.ExecutorLauncher;
 import dev.millrace.worker.process.HeapTrimmer;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -102,7 +103,9 @@ public final class WorkerDaemon implements AutoCloseable {
     link.start(coordinators, keys);
     if (launcher.getSettings().getOffLoopback()
         && launcher.getSettings().getMinWarmUpCapacity() == 1) {
-      Thread.ofPlatform().daemon().name("warm-up").start(this::runWarmUp);
+      Path directory =
+          DataDirectory.getTemporaryDirectory(disks.getHome().getRoot()).resolve("daemon");
+      Thread.ofPlatform().daemon().name("warm-up").start(() -> warmUp.loadCode(directory));
     }
   }
 
@@ -155,12 +158,6 @@ public final class WorkerDaemon implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-  }
-
-  private void runWarmUp() {
-    warmUp.loadCode(
-        DataDirectory.getTemporaryDirectory(disks.getHome().getRoot()).resolve("daemon"),
-        () -> !closed && !shuffle.hasJobs());
   }
 
   private void moveHomeDirectory() {

@@ -83,6 +83,40 @@ final class FetchPlanTest {
         .containsExactly(merged.build());
   }
 
+  @Test
+  void leavesStorageOnceTheWorkersOfItsFilesAreListed() {
+    var files =
+        List.of(
+            ShuffleFileInfo.newBuilder().setStorageId(1),
+            ShuffleFileInfo.newBuilder().setTaskIndex(1).setStorageId(2));
+    LocationDelta.Builder delta =
+        LocationDelta.newBuilder().addSources(Fixtures.createSource("first", 1));
+    files.forEach(file -> delta.addEntriesBuilder().setFile(file));
+    var locations = new LocationTable(2);
+    locations.applyDelta(delta.build());
+    var plan = new FetchPlan(locations, 0);
+    plan.applyLocationChanges(0, 0);
+    plan.findReadySources(0);
+    SourceState first = requireNonNull(plan.takeReadySource(0));
+    plan.tryStartRequest(first, 0);
+    assertThat(plan.isRequestObsolete(first)).isFalse();
+
+    delta.addSources(Fixtures.createSource("second", 2));
+    files.forEach(
+        file -> delta.addEntriesBuilder().setFile(file).addSourceIndexes(file.getTaskIndex()));
+    locations.applyDelta(delta.build());
+    plan.applyLocationChanges(0, 0);
+    assertThat(plan.isRequestObsolete(first)).isTrue();
+    plan.finishRequest(first, false, 0);
+
+    List<FileChoice> choices = new ArrayList<>();
+    for (SourceState source; (source = plan.takeReadySource(0)) != null; ) {
+      plan.tryStartRequest(source, 0);
+      choices.addAll(source.requestedFiles);
+    }
+    assertThat(choices).extracting(choice -> choice.storageId).containsExactly(0L, 0L);
+  }
+
   /** Returns the number of requested and queued files of each source that stays good. */
   private static List<Integer> degradeSources(int lateCount) {
     LocationDelta.Builder delta = LocationDelta.newBuilder();
