@@ -41,7 +41,7 @@ final class LeafReader {
   long[] definitionLevels = new long[ParquetReader.BATCH_ROW_COUNT];
   long[] repetitionLevels = new long[ParquetReader.BATCH_ROW_COUNT];
 
-  private final PageSequence pages;
+  final PageSequence pages;
   private final boolean isBinary;
 
   private boolean hasNulls;

@@ -1,5 +1,7 @@
 package dev.millrace.format.parquet;
 
+import java.util.Map;
+import java.util.HashMap;
 import static dev.millrace.format.record.Loops.hoistNullCheck;
 
 import dev.millrace.api.internal.ByteRange;
@@ -35,6 +37,9 @@ final class PageSequence {
   HybridDecoder definitionLevels = repetitionLevels;
 
   boolean checksUtf8;
+
+  /** By the path of its leaf, the latest dictionary of texts, which may be of an earlier file. */
+  Map<String, TextDictionary> textDictionaries = new HashMap<>();
 
   private final SchemaNode leaf;
   private final boolean reusesBuffers;
@@ -145,10 +150,12 @@ final class PageSequence {
     new PlainDecoder(new PageCursor(dictionaryBytes, 0, length), leaf.element)
         .decodeValues(dictionary, 0, entryCount);
     if (checksUtf8 && areValidUtf8(dictionaryBytes, dictionary, entryCount)) {
-      long[] merged =
+      textDictionary = textDictionaries.get(leaf.path);
+ long[] merged =
           textDictionary == null ? null : textDictionary.tryAddEntries(dictionaryBytes, dictionary);
       if (textDictionary == null || merged == null) {
         textDictionary = new TextDictionary(dictionaryBytes, dictionary);
+ textDictionaries.put(leaf.path, textDictionary);
       } else {
         dictionary = merged;
       }

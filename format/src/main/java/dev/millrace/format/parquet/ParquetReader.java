@@ -1,5 +1,7 @@
 package dev.millrace.format.parquet;
 
+import java.util.Map;
+import dev.millrace.format.vector.TextDictionary;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.format.filter.InputFilter;
@@ -84,6 +86,12 @@ public final class ParquetReader implements RangeSource<RowBatch> {
     if (filter.selectsAllRows() && listDeleteFiles().isEmpty()) {
       cursor = openCursor();
     }
+  }
+
+  /** Lets this reader extend the dictionaries of the split's earlier files, and returns it. */
+  public ParquetReader shareDictionaries(Map<String, TextDictionary> dictionariesByPath) {
+    binder.getReaders().forEach(leaf -> leaf.pages.textDictionaries = dictionariesByPath);
+    return this;
   }
 
   @Override

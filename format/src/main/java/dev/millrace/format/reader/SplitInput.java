@@ -1,5 +1,8 @@
 package dev.millrace.format.reader;
 
+import java.util.Map;
+import java.util.HashMap;
+import dev.millrace.format.vector.TextDictionary;
 import dev.millrace.format.avro.AvroSource;
 import dev.millrace.format.filter.InputFilter;
 import dev.millrace.format.orc.OrcSource;
@@ -46,7 +49,8 @@ public final class SplitInput implements InputSource, AutoCloseable {
   private final Executor lastCheckExecutor;
   private final RangeSequence<InputChunk> lines;
   private final InputTally tally = new InputTally();
-  private @Nullable ColumnEvidence evidence;
+  private final Map<String, TextDictionary> dictionaries = new HashMap<>();
+ private @Nullable ColumnEvidence evidence;
   private volatile @Nullable RangeSequence<RowBatch> batches;
   private volatile @Nullable RangeSequence<ResultBlock> results;
 
@@ -215,7 +219,7 @@ public final class SplitInput implements InputSource, AutoCloseable {
       throws IOException {
     InputFormat format = InputFormat.resolveFormat(storage, range.file(), settings);
     if (format == InputFormat.PARQUET) {
-      return ParquetReader.open(storage, range, projection, filter);
+      return ParquetReader.open(storage, range, projection, filter).shareDictionaries(dictionaries);
     }
     if (format == InputFormat.AVRO) {
       var source = new AvroSource(storage.openPinnedFile(range.file()), range);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *       #MAX_SCALE}
  *   <li>{@code INSTANT}: a count of units of {@link #parameter} nanoseconds since the epoch, whose
  *       product fits in a long
- *   <li>{@code DATE}: the epoch day, within the range of an int
+ *   <li>{@code DATE}: the epoch day
  *   <li>{@code TEXT}: the {@code ByteRange} of an entry of {@link #dictionary}
  * </ul>
  */

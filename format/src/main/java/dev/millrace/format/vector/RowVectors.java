@@ -27,7 +27,9 @@ public final class RowVectors {
   /** Its index is beyond that of any entry. */
   private static final long NO_RANGE = -1L >>> 1;
 
-  private final List<Field> fields;
+  private static final String[] NO_STRINGS = {};
+
+ private final List<Field> fields;
   private final long[] words;
   private final boolean[] nulls;
 
@@ -36,13 +38,14 @@ public final class RowVectors {
 
   private final @Nullable TextDictionary[] dictionaries;
   private final byte[][] dictionaryBytes;
-  private final @Nullable String[][] entryStrings;
-  private final @Nullable Object[][] entryConstants;
+  
+/** A column of strings has arrays of that type, so that no cast loads a string into the cache. */
+ private final @Nullable Object[][] entryObjects;
 
   private final ColumnVector vector = new ColumnVector();
   private long boundMask;
   private long observedMask;
-  private int version;
+  
 
   @SuppressWarnings("unused") // Written so that the JIT compiler keeps the prefetching loads.
   private int prefetchedSum;
@@ -56,19 +59,18 @@ public final class RowVectors {
 
     dictionaries = new TextDictionary[columnCount];
     dictionaryBytes = new byte[columnCount][];
-    entryStrings = new String[columnCount][0];
-    entryConstants = new Object[columnCount][0];
+    entryObjects = new Object[columnCount][];
   }
 
   /** Binds those columns of {@code batch} that supply vectors, and unbinds the others. */
   public void bindBatch(RowBatch batch, boolean prefetchesTexts) {
-    long previousMask = boundMask;
+    
     boundMask = 0;
     observedMask = 0;
     if (batch.getRowCount() <= MAX_ROW_COUNT && batch.getSelectedCount() > 0) {
       bindChildren(fields, batch.getRecordColumn(), 0, batch.getRowCount(), prefetchesTexts);
     }
-    version += (previousMask & ~boundMask) == 0 ? 0 : 1;
+    
   }
 
   /** Returns a bit for each bound column. */
@@ -81,10 +83,7 @@ public final class RowVectors {
     return observedMask;
   }
 
-  /** Returns a number that changes whenever a column gets another dictionary or is unbound. */
-  public int getVersion() {
-    return version;
-  }
+  
 
   /** Returns the column whose latest dictionary has the array {@code bytes}, or -1. */
   public int findColumn(byte[] bytes) {
@@ -96,7 +95,7 @@ public final class RowVectors {
   public int findColumn(int row, String string) {
     int column = dictionaries.length - 1;
     while (column >= 0
-        && ((boundMask >>> column & 1) == 0 || findEntryString(column, row) != string)) {
+        && (findDictionary(column) == null || findEntryString(column, row) != string)) {
       column--;
     }
     return column;
@@ -104,11 +103,12 @@ public final class RowVectors {
 
   /** Returns the strings so far, each at its range shifted right by {@link #getParameter}. */
   public @Nullable String[] getEntryStrings(int column) {
-    return entryStrings[column];
+    return entryObjects[column] instanceof String[] strings ? strings : NO_STRINGS;
   }
 
-  public @Nullable TextDictionary findDictionary(int column) {
-    return dictionaries[column];
+  /** Returns null unless {@code column} is a bound column of texts. */
+ public @Nullable TextDictionary findDictionary(int column) {
+ return column >= 0 && (boundMask >>> column & 1) != 0 ? dictionaries[column] : null;
   }
 
   // Generated code calls the following methods, for a bound column.
@@ -129,30 +129,27 @@ public final class RowVectors {
     return dictionaryBytes[column];
   }
 
-  /** Returns what {@link #putEntryObject} stored, without loading it into the processor's cache. */
   public @Nullable String findEntryString(int column, int row) {
-    @Nullable String[] strings = entryStrings[column];
+ @Nullable String[] strings = getEntryStrings(column);
     int index = getEntryIndex(column, row);
     return index < strings.length ? strings[index] : null;
   }
 
   public @Nullable Object findEntryConstant(int column, int row) {
-    @Nullable Object[] constants = entryConstants[column];
+    @Nullable Object[] constants = entryObjects[column];
     int index = getEntryIndex(column, row);
     return index < constants.length ? constants[index] : null;
   }
 
   /** Stores the string or the enum constant of the dictionary's entry in {@code row}. */
   public void putEntryObject(int column, int row, Object object) {
-    @Nullable Object[][] objects = object instanceof String ? entryStrings : entryConstants;
     int byteCount = dictionaryBytes[column].length;
     if (byteCount <= MAX_CONVERTED_BYTES) {
-      if (objects[column].length == 0) {
-        objects[column] =
-            Arrays.copyOf(
-                objects[column], 1 + (int) (ByteRange.of(byteCount, 0) >>> parameters[column]));
+      if (entryObjects[column].length == 0) {
+        int length = 1 + (int) (ByteRange.of(byteCount, 0) >>> parameters[column]);
+        entryObjects[column] = object instanceof String ? new String[length] : new Object[length];
       }
-      objects[column][getEntryIndex(column, row)] = object;
+      entryObjects[column][getEntryIndex(column, row)] = object;
     }
   }
 
@@ -212,23 +209,19 @@ public final class RowVectors {
       }
     }
     if (!dictionary.equals(dictionaries[column])) {
-      entryStrings[column] = new String[0];
-      entryConstants[column] = new Object[0];
+      entryObjects[column] = NO_STRINGS;
       dictionaries[column] = dictionary;
       dictionaryBytes[column] = dictionary.bytes;
 
-      version++;
+      
     }
     if (dictionary.isObservedBy(source.getSpellings())) {
       observedMask |= 1L << column;
     }
-    if (dictionary.isLarge()) {
-      if (entryStrings[column].length > 0) {
-        prefetchStrings(
-            vector.words, rowCount, entryStrings[column], dictionary.indexShift, prefetchesTexts);
-      } else if (prefetchesTexts) {
-        prefetchBytes(vector.words, rowCount, dictionary.bytes);
-      }
+    if (dictionary.isLarge() && entryObjects[column].length > 0) {
+      prefetchStrings(column, rowCount, prefetchesTexts);
+    } else if (dictionary.isLarge() && prefetchesTexts) {
+      prefetchBytes(vector.words, rowCount, dictionary.bytes);
     }
   }
 
@@ -244,14 +237,15 @@ public final class RowVectors {
     prefetchedSum = sum;
   }
 
-  private void prefetchStrings(
-      long[] ranges, int count, @Nullable String[] strings, int shift, boolean loadsContent) {
-    hoistNullCheck(ranges);
-    int lastIndex = strings.length - 1;
+  private void prefetchStrings(int column, int count, boolean loadsContent) {
+    long[] ranges = hoistNullCheck(words);
+    @Nullable String[] strings = getEntryStrings(column);
+    int shift = parameters[column];
     int sum = 0;
-    for (int row = 0; row < count; row++) {
-      String string = strings[(int) Math.min(lastIndex, ranges[row] >>> shift)];
-      sum += loadsContent && string != null ? string.length() : string == null ? 0 : 1;
+    for (int offset = column * COLUMN_STRIDE, end = offset + count; offset < end; offset++) {
+      int index = (int) (ranges[offset] >>> shift);
+      String string = index >= 0 && index < strings.length ? strings[index] : null;
+      sum += string == null ? 0 : loadsContent ? string.length() : 1;
     }
     prefetchedSum = sum;
   }

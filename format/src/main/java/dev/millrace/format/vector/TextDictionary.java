@@ -7,8 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The distinct texts of a column, which are valid UTF-8. Entries are only appended, so the array's
- * identity and a range stand for a text. It absorbs the dictionaries of later row groups while they
- * fit, so that a text keeps its range.
+ * identity and a range stand for a text. Once keys refer to it, it absorbs the dictionaries of later row groups while they fit, so that a text keeps its range.
  */
 public final class TextDictionary {
   // The bits of a start and of a length in a compact dictionary.
@@ -25,7 +24,8 @@ public final class TextDictionary {
   private static final int PADDING_BYTES = 64;
 
   public final byte[] bytes;
-  public final boolean isCompact;
+  private final boolean isCompact;
+ private boolean isRetained;
 
   /** An entry's range, shifted right by this, is an index that no other entry has. */
   public final int indexShift;
@@ -78,6 +78,12 @@ public final class TextDictionary {
     return getStart(packedRange) + (packedRange & ((1 << LENGTH_BITS) - 1));
   }
 
+  /** Makes this absorb later dictionaries, and returns true, if {@link #packRange} suits its ranges. */
+  public boolean tryRetain() {
+    isRetained = isCompact;
+    return isRetained;
+  }
+
   /** Returns whether {@code observer} would record nothing new for any entry. */
   public boolean isObservedBy(TextSpellings observer) {
     return observer.hasNoncanonicalTypes(spellings.getNoncanonicalTypeMask());
@@ -87,7 +93,7 @@ public final class TextDictionary {
    * Returns where {@link #bytes} has the {@code ranges} of {@code page}; null if they do not fit.
    */
   public long @Nullable [] tryAddEntries(byte[] page, long[] ranges) {
-    if (!isCompact) {
+    if (!isRetained) {
       return null;
     }
     reserveSlots(entryCount + ranges.length);

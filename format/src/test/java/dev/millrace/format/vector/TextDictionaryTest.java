@@ -49,6 +49,7 @@ class TextDictionaryTest {
       long[] ranges = page.ranges();
       if (dictionary == null) {
         dictionary = new TextDictionary(page.bytes(), ranges);
+ assertThat(dictionary.tryRetain()).isTrue();
       } else if ((ranges = dictionary.tryAddEntries(page.bytes(), ranges)) == null) {
         assertThat(pageIndex).isGreaterThan(1);
         break;
@@ -73,9 +74,9 @@ class TextDictionaryTest {
     Page longText = Page.of(List.of("a".repeat(256)));
     var dictionary = new TextDictionary(shortText.bytes(), shortText.ranges());
 
-    assertThat(dictionary.isCompact).isTrue();
+    assertThat(dictionary.tryRetain()).isTrue();
     assertThat(dictionary.tryAddEntries(longText.bytes(), longText.ranges())).isNull();
-    assertThat(new TextDictionary(longText.bytes(), longText.ranges()).isCompact).isFalse();
+    assertThat(new TextDictionary(longText.bytes(), longText.ranges()).tryRetain()).isFalse();
   }
 
   @Test
@@ -84,6 +85,7 @@ class TextDictionaryTest {
     Page second = Page.of(List.of("mobile", "TRUE"));
     var dictionary = new TextDictionary(first.bytes(), first.ranges());
     var observer = new TextSpellings();
+ dictionary.tryRetain();
 
     assertThat(dictionary.isObservedBy(observer)).isTrue();
     assertThat(dictionary.tryAddEntries(second.bytes(), second.ranges())).isNotNull();

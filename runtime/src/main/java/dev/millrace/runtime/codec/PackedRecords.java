@@ -28,7 +28,7 @@ public final class PackedRecords extends WordBatch {
   public int row;
 
   private final KeyPacker packer;
-  private int vectorsVersion = -1;
+  
   private final Part[] parts;
   private final RowVectors vectors;
 
@@ -52,18 +52,25 @@ public final class PackedRecords extends WordBatch {
     strings = new String[parts.length][];
     indexShifts = new int[parts.length];
 
-    startRows();
+    forgetDictionaries();
   }
 
   /** Follows each change of the vectors. There must be no records. */
+  @SuppressWarnings("ReferenceEquality") // A dictionary's array is its identity.
   public void startRows() {
-    if (vectorsVersion != vectors.getVersion()) {
-      vectorsVersion = vectors.getVersion();
-      version += Arrays.stream(columns).anyMatch(column -> column >= 0) ? 1 : 0;
-      Arrays.fill(dictionaries, NO_DICTIONARY);
-      Arrays.fill(strings, new String[0]);
-      Arrays.fill(columns, -1);
+    for (int partIndex = 0; partIndex < parts.length; partIndex++) {
+      TextDictionary dictionary = vectors.findDictionary(columns[partIndex]);
+      if ((dictionary == null ? NO_DICTIONARY : dictionary.bytes) != dictionaries[partIndex]) {
+        version++;
+        forgetDictionaries();
+      }
     }
+  }
+
+  private void forgetDictionaries() {
+    Arrays.fill(dictionaries, NO_DICTIONARY);
+    Arrays.fill(strings, new String[0]);
+    Arrays.fill(columns, -1);
   }
 
   @Override
@@ -75,7 +82,7 @@ public final class PackedRecords extends WordBatch {
   public void prefetchKeys(int[] indexes, int count) {
     for (int partIndex = 0; partIndex < parts.length; partIndex++) {
       TextDictionary dictionary =
-          columns[partIndex] < 0 ? null : vectors.findDictionary(columns[partIndex]);
+          vectors.findDictionary(columns[partIndex]);
       if (dictionary != null && dictionary.isLarge()) {
         prefetchTexts(indexes, count, parts[partIndex].first(), dictionaries[partIndex]);
       }
@@ -160,8 +167,8 @@ public final class PackedRecords extends WordBatch {
   }
 
   private boolean tryAdoptColumn(int partIndex, int column) {
-    TextDictionary dictionary = column < 0 ? null : vectors.findDictionary(column);
-    if (dictionary == null || !dictionary.isCompact) {
+    TextDictionary dictionary = vectors.findDictionary(column);
+    if (dictionary == null || !dictionary.tryRetain()) {
       return false;
     }
     columns[partIndex] = column;

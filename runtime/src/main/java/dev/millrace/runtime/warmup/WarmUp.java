@@ -1,5 +1,7 @@
 package dev.millrace.runtime.warmup;
 
+import java.util.stream.IntStream;
+import dev.millrace.table.predicate.InputPredicates;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.format.record.StageSettings;
 import dev.millrace.format.record.TaskFailure;
@@ -39,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 public final class WarmUp {
   private static final int FILE_COUNT = 2;
   private static final int ROWS_PER_FILE = 80_000;
-  private static final int MAP_COUNT = 8;
+  private static final int MAP_COUNT = 6;
   private static final int ROUND_COUNT = 2;
   private static final JobSettings DEFAULT_SETTINGS = new JobSettings(Map.of());
 
@@ -53,6 +55,11 @@ public final class WarmUp {
       List.of(
           new Step(WarmUpJobs.SumIntegers.class, ".parquet", 2, NO_STAGE),
           new Step(WarmUpJobs.FoldStatistics.class, ".parquet", 8, NO_STAGE),
+          new Step(
+              WarmUpJobs.SumIntegers.class,
+              ".parquet",
+              2,
+              new StageSettings(DEFAULT_SETTINGS.withValue(InputPredicates.SETTING, WarmUpJobs.PREDICATE))),
           new Step(WarmUpJobs.GroupStrings.class, ".csv", 2, NO_STAGE),
           new Step(
               WarmUpJobs.KeepFirst.class,
@@ -116,8 +123,7 @@ public final class WarmUp {
       StoragePath parquet = StoragePath.of(directory.resolve(index + ".parquet"));
       runMap(
           new TaskDefinition(program, settings, encoding, index, 0, parquet, false),
-          csv,
-          resources);
+          List.of(csv), resources);
     }
   }
 
@@ -144,10 +150,12 @@ public final class WarmUp {
             MAP_COUNT,
             (_, digest) -> digest)) {
       for (int index = 0; index < MAP_COUNT; index++) {
-        runMap(
-            defineTask.apply(index),
-            directory.resolve(index % FILE_COUNT + step.inputSuffix()),
-            resources);
+        // A later file extends the dictionaries of the first.
+        List<Path> inputs =
+            IntStream.rangeClosed(index, index + (index % 3 == 0 ? 1 : 0))
+                .mapToObj(number -> directory.resolve(number % FILE_COUNT + step.inputSuffix()))
+                .toList();
+        runMap(defineTask.apply(index), inputs, resources);
         moveSegments(segments);
       }
       for (int index = 0; index < step.partitionCount(); index++) {
@@ -157,12 +165,15 @@ public final class WarmUp {
     }
   }
 
-  private void runMap(TaskDefinition definition, Path input, TaskResources resources)
+  private void runMap(TaskDefinition definition, List<Path> inputs, TaskResources resources)
       throws IOException {
-    StoragePath path =
-        IncompleteNames.spellOutBase(StoragePath.of(input).getParent(), StoragePath.of(input));
-    InputFile file = InputLister.pinInputs(resources.storage(), List.of(path)).files().getFirst();
-    var split = new InputSplit(List.of(new InputSplit.Range(file, 0, file.length())));
+    List<StoragePath> paths =
+        inputs.stream().map(StoragePath::of).map(path -> IncompleteNames.spellOutBase(path.getParent(), path)).toList();
+    var split =
+        new InputSplit(
+            InputLister.pinInputs(resources.storage(), paths).files().stream()
+                .map(file -> new InputSplit.Range(file, 0, file.length()))
+                .toList());
     runTask(new MapTask(definition, resources, split, 0, getMapOutputPath()));
   }
 

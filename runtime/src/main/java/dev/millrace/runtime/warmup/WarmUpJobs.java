@@ -22,6 +22,10 @@ import java.util.SplittableRandom;
  * took, so lengths, cardinalities, nulls and types all vary.
  */
 final class WarmUpJobs {
+  /** It selects no row, then a few, and then all. */
+  static final String PREDICATE =
+      "time >= '2030-01-11 00:00:00' AND (time >= '2030-01-12 00:00:00' OR amount > 500)";
+
   record Row(Text id, Instant time, String label, Optional<Long> count, BigDecimal amount) {}
 
   /** Other writers store all columns as nullable. */
