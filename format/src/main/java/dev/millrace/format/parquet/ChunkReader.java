@@ -64,7 +64,7 @@ final class ChunkReader {
   static byte[] ensureCapacity(byte[] buffer, int length) {
     return buffer.length >= length + PADDING_BYTES
         ? buffer
-        : new byte[length + PADDING_BYTES + (buffer.length == 0 ? 0 : length / 8)];
+        : BufferPool.takeBuffer(length + PADDING_BYTES + (buffer.length == 0 ? 0 : length / 8));
   }
 
   void startChunk(FileRange chunk, CompressionCodec codec, int windowBytes, InputStream shared)
@@ -81,7 +81,14 @@ final class ChunkReader {
     prefetchWindow();
   }
 
-  void close() throws IOException {
+  /** Ends reading. */
+  void releaseWindow() throws IOException {
+    BufferPool.releaseBuffer(window);
+    window = new byte[0];
+    close();
+  }
+
+  private void close() throws IOException {
     try (InputStream _ = nextWindow) {
       nextWindow = null;
     }

@@ -81,7 +81,7 @@ final class ColumnCursor implements Closeable {
     try (decompressor) {
       firstWindows.close();
       for (LeafReader leaf : leaves) {
-        leaf.getChunkReader().close();
+        leaf.pages.close();
       }
     }
   }

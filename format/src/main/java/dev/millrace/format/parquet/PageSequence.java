@@ -1,7 +1,5 @@
 package dev.millrace.format.parquet;
 
-import java.util.Map;
-import java.util.HashMap;
 import static dev.millrace.format.record.Loops.hoistNullCheck;
 
 import dev.millrace.api.internal.ByteRange;
@@ -9,6 +7,8 @@ import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.Utf8;
 import dev.millrace.format.vector.TextDictionary;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
@@ -100,6 +100,19 @@ final class PageSequence {
     return (bits & Bytes.HIGH_BITS) == 0;
   }
 
+  void close() throws IOException {
+    replacePageBuffer(NO_BYTES);
+    chunk.releaseWindow();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Arrays are compared by identity.
+  private void replacePageBuffer(byte[] buffer) {
+    if (reusesBuffers && buffer != pageBuffer) {
+      BufferPool.releaseBuffer(pageBuffer);
+    }
+    pageBuffer = buffer;
+  }
+
   void discardChunk() {
     remainingCount = 0;
     dictionary = NO_ENTRIES;
@@ -151,11 +164,11 @@ final class PageSequence {
         .decodeValues(dictionary, 0, entryCount);
     if (checksUtf8 && areValidUtf8(dictionaryBytes, dictionary, entryCount)) {
       textDictionary = textDictionaries.get(leaf.path);
- long[] merged =
+      long[] merged =
           textDictionary == null ? null : textDictionary.tryAddEntries(dictionaryBytes, dictionary);
       if (textDictionary == null || merged == null) {
         textDictionary = new TextDictionary(dictionaryBytes, dictionary);
- textDictionaries.put(leaf.path, textDictionary);
+        textDictionaries.put(leaf.path, textDictionary);
       } else {
         dictionary = merged;
       }
@@ -164,7 +177,7 @@ final class PageSequence {
   }
 
   private void readDataPage(PageHeader header) throws IOException {
-    pageBuffer = chunk.readPage(header, reusesBuffers ? pageBuffer : NO_BYTES);
+    replacePageBuffer(chunk.readPage(header, reusesBuffers ? pageBuffer : NO_BYTES));
     var page = new PageCursor(pageBuffer, 0, header.getUncompressed_page_size());
     if (header.isSetData_page_header()) {
       DataPageHeader data = header.getData_page_header();

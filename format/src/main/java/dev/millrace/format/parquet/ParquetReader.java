@@ -1,7 +1,5 @@
 package dev.millrace.format.parquet;
 
-import java.util.Map;
-import dev.millrace.format.vector.TextDictionary;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.format.filter.InputFilter;
@@ -9,6 +7,7 @@ import dev.millrace.format.parquet.ParquetFile.Group;
 import dev.millrace.format.range.RangeSource;
 import dev.millrace.format.vector.Projection;
 import dev.millrace.format.vector.RowBatch;
+import dev.millrace.format.vector.TextDictionary;
 import dev.millrace.storage.DeleteFile;
 import dev.millrace.storage.ObjectStore;
 import dev.millrace.storage.TableFile;
@@ -16,6 +15,7 @@ import dev.millrace.table.manifest.InputSplit;
 import dev.millrace.table.predicate.RowPredicate;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package dev.millrace.format.parquet;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +27,9 @@ final class SharedPages {
   void offerPage(long fileOffset, byte[] page, int length) {
     if (length + ChunkReader.PADDING_BYTES <= freeBytes) {
       freeBytes -= length + ChunkReader.PADDING_BYTES;
-      pagesByOffset.put(fileOffset, Arrays.copyOf(page, length + ChunkReader.PADDING_BYTES));
+      byte[] copy = BufferPool.takeBuffer(length + ChunkReader.PADDING_BYTES);
+      System.arraycopy(page, 0, copy, 0, length);
+      pagesByOffset.put(fileOffset, copy);
     }
   }
 

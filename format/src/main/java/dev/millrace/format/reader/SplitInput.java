@@ -1,8 +1,5 @@
 package dev.millrace.format.reader;
 
-import java.util.Map;
-import java.util.HashMap;
-import dev.millrace.format.vector.TextDictionary;
 import dev.millrace.format.avro.AvroSource;
 import dev.millrace.format.filter.InputFilter;
 import dev.millrace.format.orc.OrcSource;
@@ -26,6 +23,7 @@ import dev.millrace.format.text.TextRows;
 import dev.millrace.format.vector.Projection;
 import dev.millrace.format.vector.RowBatch;
 import dev.millrace.format.vector.SchemaException;
+import dev.millrace.format.vector.TextDictionary;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.ObjectStore;
 import dev.millrace.storage.StorageException;
@@ -34,7 +32,9 @@ import dev.millrace.table.manifest.InputSplit;
 import dev.millrace.table.predicate.PathPruner;
 import dev.millrace.table.predicate.RowPredicate;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -50,7 +50,7 @@ public final class SplitInput implements InputSource, AutoCloseable {
   private final RangeSequence<InputChunk> lines;
   private final InputTally tally = new InputTally();
   private final Map<String, TextDictionary> dictionaries = new HashMap<>();
- private @Nullable ColumnEvidence evidence;
+  private @Nullable ColumnEvidence evidence;
   private volatile @Nullable RangeSequence<RowBatch> batches;
   private volatile @Nullable RangeSequence<ResultBlock> results;
 

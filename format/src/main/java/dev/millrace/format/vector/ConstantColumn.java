@@ -1,17 +1,16 @@
 package dev.millrace.format.vector;
 
-import java.util.Arrays;
+import dev.millrace.api.Text;
 import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.format.encoding.DataType;
-import dev.millrace.format.encoding.DataType.Kind;
-import dev.millrace.api.Text;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A column that a file does not store: a partition's value, a default, or null. */
 public class ConstantColumn extends TextColumn {
   private @Nullable Text value;
- private @Nullable TextDictionary dictionary;
+  private @Nullable TextDictionary dictionary;
   private final Presence presence;
 
   protected ConstantColumn(String name, @Nullable Text value, Presence presence) {
@@ -37,8 +36,10 @@ public class ConstantColumn extends TextColumn {
 
   @Override
   public boolean tryFillVector(DataType.Kind kind, int rowCount, ColumnVector vector) {
-    if (value == null) { return false; }
- try {
+    if (value == null) {
+      return false;
+    }
+    try {
       switch (kind) {
         case TEXT -> Arrays.fill(vector.buffer, 0, rowCount, moveToDictionary());
         case INT -> Arrays.fill(vector.buffer, 0, rowCount, getInt(0));
@@ -61,7 +62,8 @@ public class ConstantColumn extends TextColumn {
   private long moveToDictionary() {
     int length = getText(0).getByteCount();
     if (dictionary == null) {
-      dictionary = new TextDictionary(getText(0).toByteArray(), new long[] {ByteRange.of(0, length)});
+      dictionary =
+          new TextDictionary(getText(0).toByteArray(), new long[] {ByteRange.of(0, length)});
       value = TextAccess.wrapBytes(dictionary.bytes, 0, length);
     }
     return ByteRange.of(0, length);

@@ -29,7 +29,7 @@ public final class RowVectors {
 
   private static final String[] NO_STRINGS = {};
 
- private final List<Field> fields;
+  private final List<Field> fields;
   private final long[] words;
   private final boolean[] nulls;
 
@@ -38,14 +38,13 @@ public final class RowVectors {
 
   private final @Nullable TextDictionary[] dictionaries;
   private final byte[][] dictionaryBytes;
-  
-/** A column of strings has arrays of that type, so that no cast loads a string into the cache. */
- private final @Nullable Object[][] entryObjects;
+
+  /** A column of strings has arrays of that type, so that no cast loads a string into the cache. */
+  private final @Nullable Object[][] entryObjects;
 
   private final ColumnVector vector = new ColumnVector();
   private long boundMask;
   private long observedMask;
-  
 
   @SuppressWarnings("unused") // Written so that the JIT compiler keeps the prefetching loads.
   private int prefetchedSum;
@@ -64,13 +63,12 @@ public final class RowVectors {
 
   /** Binds those columns of {@code batch} that supply vectors, and unbinds the others. */
   public void bindBatch(RowBatch batch, boolean prefetchesTexts) {
-    
+
     boundMask = 0;
     observedMask = 0;
     if (batch.getRowCount() <= MAX_ROW_COUNT && batch.getSelectedCount() > 0) {
       bindChildren(fields, batch.getRecordColumn(), 0, batch.getRowCount(), prefetchesTexts);
     }
-    
   }
 
   /** Returns a bit for each bound column. */
@@ -82,8 +80,6 @@ public final class RowVectors {
   public long getObservedMask() {
     return observedMask;
   }
-
-  
 
   /** Returns the column whose latest dictionary has the array {@code bytes}, or -1. */
   public int findColumn(byte[] bytes) {
@@ -107,8 +103,8 @@ public final class RowVectors {
   }
 
   /** Returns null unless {@code column} is a bound column of texts. */
- public @Nullable TextDictionary findDictionary(int column) {
- return column >= 0 && (boundMask >>> column & 1) != 0 ? dictionaries[column] : null;
+  public @Nullable TextDictionary findDictionary(int column) {
+    return column >= 0 && (boundMask >>> column & 1) != 0 ? dictionaries[column] : null;
   }
 
   // Generated code calls the following methods, for a bound column.
@@ -130,7 +126,7 @@ public final class RowVectors {
   }
 
   public @Nullable String findEntryString(int column, int row) {
- @Nullable String[] strings = getEntryStrings(column);
+    @Nullable String[] strings = getEntryStrings(column);
     int index = getEntryIndex(column, row);
     return index < strings.length ? strings[index] : null;
   }
@@ -212,8 +208,6 @@ public final class RowVectors {
       entryObjects[column] = NO_STRINGS;
       dictionaries[column] = dictionary;
       dictionaryBytes[column] = dictionary.bytes;
-
-      
     }
     if (dictionary.isObservedBy(source.getSpellings())) {
       observedMask |= 1L << column;

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The distinct texts of a column, which are valid UTF-8. Entries are only appended, so the array's
- * identity and a range stand for a text. Once keys refer to it, it absorbs the dictionaries of later row groups while they fit, so that a text keeps its range.
+ * identity and a range stand for a text. Once keys refer to it, it absorbs the dictionaries of
+ * later row groups while they fit, so that a text keeps its range.
  */
 public final class TextDictionary {
   // The bits of a start and of a length in a compact dictionary.
@@ -25,7 +26,7 @@ public final class TextDictionary {
 
   public final byte[] bytes;
   private final boolean isCompact;
- private boolean isRetained;
+  private boolean isRetained;
 
   /** An entry's range, shifted right by this, is an index that no other entry has. */
   public final int indexShift;
@@ -78,7 +79,9 @@ public final class TextDictionary {
     return getStart(packedRange) + (packedRange & ((1 << LENGTH_BITS) - 1));
   }
 
-  /** Makes this absorb later dictionaries, and returns true, if {@link #packRange} suits its ranges. */
+  /**
+   * Makes this absorb later dictionaries, and returns true, if {@link #packRange} suits its ranges.
+   */
   public boolean tryRetain() {
     isRetained = isCompact;
     return isRetained;

@@ -49,7 +49,7 @@ class TextDictionaryTest {
       long[] ranges = page.ranges();
       if (dictionary == null) {
         dictionary = new TextDictionary(page.bytes(), ranges);
- assertThat(dictionary.tryRetain()).isTrue();
+        assertThat(dictionary.tryRetain()).isTrue();
       } else if ((ranges = dictionary.tryAddEntries(page.bytes(), ranges)) == null) {
         assertThat(pageIndex).isGreaterThan(1);
         break;
@@ -85,7 +85,7 @@ class TextDictionaryTest {
     Page second = Page.of(List.of("mobile", "TRUE"));
     var dictionary = new TextDictionary(first.bytes(), first.ranges());
     var observer = new TextSpellings();
- dictionary.tryRetain();
+    dictionary.tryRetain();
 
     assertThat(dictionary.isObservedBy(observer)).isTrue();
     assertThat(dictionary.tryAddEntries(second.bytes(), second.ranges())).isNotNull();

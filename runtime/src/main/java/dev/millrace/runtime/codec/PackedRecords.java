@@ -28,7 +28,7 @@ public final class PackedRecords extends WordBatch {
   public int row;
 
   private final KeyPacker packer;
-  
+
   private final Part[] parts;
   private final RowVectors vectors;
 
@@ -81,8 +81,7 @@ public final class PackedRecords extends WordBatch {
   @Override
   public void prefetchKeys(int[] indexes, int count) {
     for (int partIndex = 0; partIndex < parts.length; partIndex++) {
-      TextDictionary dictionary =
-          vectors.findDictionary(columns[partIndex]);
+      TextDictionary dictionary = vectors.findDictionary(columns[partIndex]);
       if (dictionary != null && dictionary.isLarge()) {
         prefetchTexts(indexes, count, parts[partIndex].first(), dictionaries[partIndex]);
       }

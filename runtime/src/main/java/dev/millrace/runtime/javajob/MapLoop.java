@@ -27,6 +27,7 @@ import dev.millrace.runtime.codec.KeyPacker;
 import dev.millrace.runtime.codec.PackedRecords;
 import dev.millrace.table.pipeline.SpellingMasks;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,7 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
   private boolean packsKeys;
 
   private int rowBatchCount;
+  private int[] allRows = {};
 
   /** The end of the lines or rows to map before the next flush. A full batch sets it to 0. */
   private int endPosition;
@@ -207,12 +209,21 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
       packed.startRows();
     }
     packsKeys = triesPacking;
+    // A branch in the loop would recompile it at the first batch without excluded rows.
+    int[] selectedRows = rows.getSelectedRows();
+    if (selectedRows == null) {
+      allRows =
+          allRows.length < rows.getRowCount()
+              ? IntStream.range(0, 2 * rows.getRowCount()).toArray()
+              : allRows;
+      selectedRows = allRows;
+    }
     int packedCount = 0;
     int position = 0;
     while (position < rows.getSelectedCount()) {
       endPosition = Math.min(rows.getSelectedCount(), position + WordBatch.CAPACITY);
       guard.resumeInterrupt();
-      position = fillBatch(rows, factory, position);
+      position = fillBatch(rows, selectedRows, factory, position);
       flushBatch();
       if (packed != null && packed.recordCount > 0) {
         packedCount += packed.recordCount;
@@ -225,11 +236,11 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
   }
 
   /** Maps rows until a batch is full or {@code rows} ends; returns the next position. */
-  private int fillBatch(RowBatch rows, RecordFactory factory, int position) {
-    int[] selectedRows = rows.getSelectedRows();
+  private int fillBatch(RowBatch rows, int[] selectedRows, RecordFactory factory, int position) {
+
     BatchColumn records = rows.getRecordColumn();
     for (; position < endPosition; position++) {
-      int row = selectedRows == null ? position : selectedRows[position];
+      int row = selectedRows[position];
       if (packed != null) {
         packed.row = row;
       }

@@ -38,6 +38,8 @@ public final class DataPathJitOptions {
           "dev.millrace.format.parquet.ChunkReader::*",
           "dev.millrace.format.parquet.ParquetReader::*",
           "dev.millrace.format.parquet.ColumnCursor::*",
+          "dev.millrace.format.parquet.MetadataParser*::*",
+          "dev.millrace.format.vector.ColumnNames*::*",
           "dev.millrace.format.reader.SplitInput::*",
           "dev.millrace.table.predicate.ColumnPath::*",
           "dev.millrace.protocol.*::*",

@@ -1,7 +1,5 @@
 package dev.millrace.runtime.warmup;
 
-import java.util.stream.IntStream;
-import dev.millrace.table.predicate.InputPredicates;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.format.record.StageSettings;
 import dev.millrace.format.record.TaskFailure;
@@ -20,13 +18,13 @@ import dev.millrace.shuffle.merge.SegmentStore;
 import dev.millrace.shuffle.segment.PartitionRange;
 import dev.millrace.shuffle.segment.SegmentEncoding;
 import dev.millrace.shuffle.segment.ShuffleFile;
-import dev.millrace.storage.InputFile;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.LocalTrees;
 import dev.millrace.storage.routing.RoutingStorage;
 import dev.millrace.table.layout.IncompleteNames;
 import dev.millrace.table.listing.InputLister;
 import dev.millrace.table.manifest.InputSplit;
+import dev.millrace.table.predicate.InputPredicates;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs {@link WarmUpJobs} as real map and reduce tasks, while the slot has nothing else to do. */
@@ -59,7 +58,8 @@ public final class WarmUp {
               WarmUpJobs.SumIntegers.class,
               ".parquet",
               2,
-              new StageSettings(DEFAULT_SETTINGS.withValue(InputPredicates.SETTING, WarmUpJobs.PREDICATE))),
+              new StageSettings(
+                  DEFAULT_SETTINGS.withValue(InputPredicates.SETTING, WarmUpJobs.PREDICATE))),
           new Step(WarmUpJobs.GroupStrings.class, ".csv", 2, NO_STAGE),
           new Step(
               WarmUpJobs.KeepFirst.class,
@@ -123,7 +123,8 @@ public final class WarmUp {
       StoragePath parquet = StoragePath.of(directory.resolve(index + ".parquet"));
       runMap(
           new TaskDefinition(program, settings, encoding, index, 0, parquet, false),
-          List.of(csv), resources);
+          List.of(csv),
+          resources);
     }
   }
 
@@ -168,7 +169,10 @@ public final class WarmUp {
   private void runMap(TaskDefinition definition, List<Path> inputs, TaskResources resources)
       throws IOException {
     List<StoragePath> paths =
-        inputs.stream().map(StoragePath::of).map(path -> IncompleteNames.spellOutBase(path.getParent(), path)).toList();
+        inputs.stream()
+            .map(StoragePath::of)
+            .map(path -> IncompleteNames.spellOutBase(path.getParent(), path))
+            .toList();
     var split =
         new InputSplit(
             InputLister.pinInputs(resources.storage(), paths).files().stream()

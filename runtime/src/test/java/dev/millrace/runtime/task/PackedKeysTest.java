@@ -2,6 +2,7 @@ package dev.millrace.runtime.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.api.Column;
 import dev.millrace.api.Emitter;
 import dev.millrace.api.Mapper;
 import dev.millrace.api.Max;
@@ -12,7 +13,6 @@ import dev.millrace.engine.testing.JobTester;
 import dev.millrace.runtime.javajob.JavaProgramLoader;
 import dev.millrace.runtime.program.JobProgram;
 import dev.millrace.runtime.task.TaskFixture.MapOutput;
-import dev.millrace.storage.InputFile;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.table.listing.InputLister;
 import dev.millrace.table.manifest.InputSplit;
@@ -20,7 +20,6 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
-import java.sql.SQLException;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -41,7 +40,7 @@ final class PackedKeysTest {
   private static final String QUERY =
       """
       SELECT i AS id, 'a' || hash(i, 1) % 7 AS first, 'b' || hash(i, 2) % 7 AS second,
-        if(hash(i, 3) % 3 = 0 OR i // 2048 = 3, NULL, 'c' || (i // 2048 + hash(i, 4) % 5)) AS label,
+        if(hash(i, 3) % 3 = 0 OR i // 2048 = 4, NULL, 'c' || (i // 2048 + hash(i, 4) % 5)) AS label,
         repeat('d', 100) || (i // 2048) || hash(i, 5) % 9 AS drifting,
         CASE i // 2048 WHEN 1 THEN repeat('e', 254 + i % 3) WHEN 4 THEN 'e' || i ELSE 'e' || hash(i, 6) % 3 END AS mixed,
         ['MONDAY', 'sunday', NULL][1 + (hash(i, 7) % 3)::INT] AS weekday,
@@ -49,8 +48,11 @@ final class PackedKeysTest {
         if(i % 4 = 0, NULL, {'code': (i % 3 - 1)::INT, 'name': 'n' || i % 2}) AS nested,
         DATE '1970-01-01' + [-800000, -1, 0, 20000, 40000][1 + i % 5] AS date,
         make_timestamp((i % 3 - 1) * if(i // 2048 = 2, 1e17, 1500000)::BIGINT) AS time
-      FROM range(12288) t(i)
+      FROM range(12288) t(i) WHERE i // 6144 = FILE_INDEX
       """;
+
+  private static final List<String> FILE_NAMES =
+      List.of("day=2027-01-06/shard=7/a.parquet", "day=2027-01-07/shard=7/b.parquet");
 
   @TempDir static Path directory;
 
@@ -72,7 +74,8 @@ final class PackedKeysTest {
 
     @Override
     public void map(Strings row, Emitter<StringKey, Totals> output) {
-      lastLabel = row.label().isPresent() ? row.label() : lastLabel;
+      // The sequential runner has a split, and so an instance, for each file.
+      lastLabel = row.label().isPresent() || row.id() == 6144 ? row.label() : lastLabel;
       String name = row.id() % 11 == 0 ? "a1" : row.id() % 5 == 0 ? row.second() : row.first();
       output.emit(new StringKey(name, lastLabel, row.drifting()), Totals.of(row.id()));
     }
@@ -135,44 +138,69 @@ final class PackedKeysTest {
     }
   }
 
+  record Partitions(
+      long id,
+      Text first,
+      Text day,
+      @Column("day") LocalDate date,
+      String shard,
+      @Column("shard") int number) {}
+
+  record PartitionKey(Text first, Text day, LocalDate date, String shard, int number) {}
+
+  static final class GroupByPartition implements Mapper<Partitions, PartitionKey, Totals> {
+    @Override
+    public void map(Partitions row, Emitter<PartitionKey, Totals> output) {
+      output.emit(
+          new PartitionKey(row.first(), row.day(), row.date(), row.shard(), row.number()),
+          Totals.of(row.id()));
+    }
+  }
+
   static Stream<Class<? extends Mapper<?, ?, ?>>> listJobs() {
-    return Stream.of(MixStrings.class, MixTexts.class, MixScalars.class, EmitMany.class);
+    return Stream.of(
+        MixStrings.class, MixTexts.class, MixScalars.class, EmitMany.class, GroupByPartition.class);
   }
 
   @BeforeAll
-  static void writeInput() throws SQLException {
+  static void writeInput() throws Exception {
     try (var connection =
             DriverManager.getConnection(
                 "jdbc:duckdb:;threads=1;autoinstall_known_extensions=false");
         var statement = connection.createStatement()) {
-      statement.execute(
-          "COPY ("
-              + QUERY
-              + ") TO '"
-              + directory.resolve("input.parquet")
-              + "' (ROW_GROUP_SIZE 2048, DICTIONARY_SIZE_LIMIT 100)");
+      for (int index = 0; index < FILE_NAMES.size(); index++) {
+        Path path = directory.resolve("input").resolve(FILE_NAMES.get(index));
+        Files.createDirectories(path.getParent());
+        statement.execute(
+            "COPY ("
+                + QUERY.replace("FILE_INDEX", "" + index)
+                + ") TO '"
+                + path
+                + "' (ROW_GROUP_SIZE 2048, DICTIONARY_SIZE_LIMIT 100)");
+      }
     }
   }
 
   @ParameterizedTest
   @MethodSource("listJobs")
   void rowsEqualThoseOfASequentialRun(Class<? extends Mapper<?, ?, ?>> jobClass) throws Exception {
-    Path path = directory.resolve("input.parquet");
-    JobResult expected =
-        new JobTester(jobClass)
-            .addInputFile("input.parquet", Files.readAllBytes(path))
-            .setReducerCount(1)
-            .setMaxBadRecords(1000)
-            .runJob();
+    Path input = directory.resolve("input");
+    var tester = new JobTester(jobClass).setReducerCount(1).setMaxBadRecords(1000);
+    for (String name : FILE_NAMES) {
+      tester.addInputFile(name, Files.readAllBytes(input.resolve(name)));
+    }
+    JobResult expected = tester.runJob();
     assertThat(expected.getRows()).hasSizeGreaterThan(6);
     assertThat(expected.badRecords().isEmpty()).isEqualTo(jobClass != EmitMany.class);
 
     for (long memoryBytes : List.of(16L << 10, 4L << 20)) {
       var worker = new TaskFixture(directory, memoryBytes);
       worker.maxBadRecords = expected.badRecords().size();
-      InputFile file =
-          InputLister.pinInputs(worker.storage, List.of(StoragePath.of(path))).files().getFirst();
-      worker.split = new InputSplit(List.of(new InputSplit.Range(file, 0, file.length())));
+      worker.split =
+          new InputSplit(
+              InputLister.pinInputs(worker.storage, List.of(StoragePath.of(input))).files().stream()
+                  .map(file -> new InputSplit.Range(file, 0, file.length()))
+                  .toList());
       try (JobProgram program = JavaProgramLoader.wrapClass(jobClass, directory)) {
         MapOutput output = worker.runMap(program, 0);
         worker.runReduce(program, 0, List.of(output));

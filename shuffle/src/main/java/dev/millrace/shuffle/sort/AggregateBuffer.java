@@ -147,7 +147,8 @@ final class AggregateBuffer implements SortBuffer {
   private void compareKeys(int count) {
     table.findRowOffsets(keys.hashes, rowOffsets, count);
     Arrays.fill(differences, 0);
-    if (entries.getCount() > MAX_CACHED_ROW_COUNT) {
+    // Comparing the keys loads a row of one cache line.
+    if (entries.getCount() > MAX_CACHED_ROW_COUNT && !table.hasSingleLineRows()) {
       prefetchLanes(count, laneCount);
     }
     for (int word = 0; word < table.wordCount; word++) {

@@ -75,6 +75,10 @@ final class AggregateTable {
     return FIRST_ROW_OFFSET + (entryIndex + 1) * getWidth(wordCount);
   }
 
+  boolean hasSingleLineRows() {
+    return CACHE_LINE_WORDS % getWidth(wordCount) == 0;
+  }
+
   int getEntryIndex(int rowOffset) {
     return (rowOffset - FIRST_ROW_OFFSET) / getWidth(wordCount) - 1;
   }

@@ -151,9 +151,8 @@ final class KeyWords {
     hoistNullCheck(column);
     hoistNullCheck(hashes);
     for (int index = 0; index < count; index++) {
-      long hash = (hashes[index] ^ column[index]) * 0x9E3779B97F4A7C15L;
-      hash = (hash ^ (hash >>> Integer.SIZE)) * 0xC2B2AE3D27D4EB4FL;
-      hashes[index] = hash ^ (hash >>> Integer.SIZE);
+      // The high bytes of a product are the best, and a slot's index takes the low ones.
+      hashes[index] = Long.reverseBytes((hashes[index] ^ column[index]) * 0x9E3779B97F4A7C15L);
     }
   }
 }
