@@ -1,5 +1,6 @@
 package dev.millrace.format.text;
 
+import java.util.stream.Stream;
 import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
@@ -21,10 +22,12 @@ final class JsonMembers {
   private static final int MAX_CACHED_MEMBER_COUNT = 1024;
 
   private static final int MIN_SAMPLE_COUNT = 1000;
+  private static final int[] NO_INDEXES = {};
 
   private final JsonColumn[] columns;
   private final List<String> names;
-  private final List<String> normalizedNames;
+  private final Map<String, int[]> indexesByExactName = new HashMap<>();
+  private final Map<String, int[]> indexesByNormalizedName = new HashMap<>();
   private final Set<String> shadowedNames;
   private final @Nullable String jsonFile;
 
@@ -55,7 +58,13 @@ final class JsonMembers {
     this.shadowedNames = shadowedNames;
     this.columns = columns.toArray(new JsonColumn[0]);
     names = columns.stream().map(JsonColumn::getName).toList();
-    normalizedNames = names.stream().map(ColumnNames::normalizeName).toList();
+    for (int index = 0; index < columns.size(); index++) {
+      List<String> aliases = columns.get(index).field.aliases();
+      for (String name : Stream.concat(Stream.of(names.get(index)), aliases.stream()).toList()) {
+        addIndex(indexesByExactName, name, index);
+        addIndex(indexesByNormalizedName, ColumnNames.normalizeName(name), index);
+      }
+    }
     assignmentNumbers = new long[columns.size()];
     valueIndexes = new int[columns.size()];
     scanner = new JsonLineScanner(columns.size(), this::findColumnIndexes);
@@ -151,19 +160,15 @@ final class JsonMembers {
   }
 
   private int[] findColumnIndexes(String name) {
-    boolean isExact = names.contains(name) || shadowedNames.contains(name);
-    List<String> candidates = isExact ? names : normalizedNames;
-    String expected = isExact ? name : ColumnNames.normalizeName(name);
-    return IntStream.range(0, columns.length)
-        .filter(
-            index ->
-                candidates.get(index).equals(expected)
-                    || columns[index].field.aliases().stream()
-                        .anyMatch(
-                            alias ->
-                                (isExact ? alias : ColumnNames.normalizeName(alias))
-                                    .equals(expected)))
-        .toArray();
+    return names.contains(name) || shadowedNames.contains(name)
+        ? indexesByExactName.getOrDefault(name, NO_INDEXES)
+        : indexesByNormalizedName.getOrDefault(ColumnNames.normalizeName(name), NO_INDEXES);
+  }
+
+  private static void addIndex(Map<String, int[]> target, String name, int index) {
+    int[] indexes = target.getOrDefault(name, NO_INDEXES);
+    target.put(
+        name, IntStream.concat(Arrays.stream(indexes), IntStream.of(index)).distinct().toArray());
   }
 
   private int[] findColumnIndexes(byte[] bytes, long nameRange, int memberIndex) {
