@@ -29,6 +29,7 @@
 | [Incomplete names](decisions/rule-input-names.md) | The name of an unfinished file is refused unless a glob spells it out |
 | [Files in snapshots](decisions/rule-snapshot-files.md) | A file in an HDFS snapshot is refused if its live file is open or longer |
 | [Splits](decisions/split-reader.md) | A line belongs to the split that holds its first byte. [CSV records](decisions/csv-records.md) replaced the refusal of quoted line breaks |
+| [JSON lines in one pass](decisions/json-one-pass.md) | The text between two values is compared with what earlier lines had there |
 | [Line scanning](decisions/line-scanning.md) | Plain loops that C2 vectorizes index the delimiters, without the Vector API. [CSV records](decisions/csv-records.md) replaced its check of quotes |
 | [CSV records](decisions/csv-records.md) | A split proves that it starts outside a quoted field, or starts earlier. [One dialect for each file](decisions/text-contract.md) replaced its format detection |
 | [One dialect for each file](decisions/text-contract.md) | The options and the start of a file fix its layout. [Ambiguous text](decisions/rule-text-readings.md) replaced its heuristics for line breaks and titles |
@@ -60,6 +61,7 @@
 | [Child processes](decisions/child-processes.md) | A supervisor runs each streaming command, whose pipeline is checked stage by stage. Python jobs exchange binary frames |
 | [Inline commands](decisions/rule-shell.md) | Shell operators whose status bash discards are refused, and each stage has its own stderr pipe |
 | [Python constants](decisions/rule-python-constants.md) | An object that the globals reach arrives in `reduce` as that object. Changing it fails the job |
+| [The CPU of Python and streaming jobs](decisions/python-cpu.md) | Marshal, declared aggregates, `map_batch` and a fork server, and what small files cost |
 | [Address randomization](decisions/rule-address-layout.md) | Commands run without it, so that `hash(None)` is repeatable before Python 3.12 |
 | [Unpacked archives](decisions/rule-archive-change-time.md) | Inodes and change times are checked after each command, in place of inotify |
 

@@ -1,6 +1,5 @@
 package dev.millrace.format.text;
 
-import java.util.stream.Stream;
 import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the members of JSON objects to the columns whose names they match. */
