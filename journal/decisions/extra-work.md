@@ -6,7 +6,7 @@ the limit on reruns: one pause of 1.5 s reran 81 maps in the model.
 
 ## Design
 
-`ExtraWorkGate` admits every backup, copy and rerun of an output that is not lost. It measures what the job's priority and higher ones use, from the
+`SpeculationGate` admits every backup, copy and rerun of an output that is not lost. It measures what the job's priority and higher ones use, from the
 attempts' reports: held slots, and the part of their time in which they neither compute nor wait for other tasks.
 
 | Option | Outcome |

@@ -101,3 +101,15 @@ A gauge for the scratch disk gains nothing in either experiment. It stays becaus
 sources on healthy machines in one job. Paging, write-back and seeks take disk time that no transfer reports, so no rule over transfers can tell them from slowness.
 Heartbeats now carry the counters of `/proc/diskstats`. They are only a veto: a disk that is busy and completes a quarter of its peers' bytes or requests is saturated, and then
 no wait that it could explain counts. A slow disk that the kernel does not see is still found from transfers. Hosts that share a busy kernel hide each other's slow disks.
+
+## Slow receivers on 498 machines
+
+Of 105 false verdicts in three healthy runs, 71 named inbound links within 5 s of one shuffle on new processes with two cores. A reducer that lacks a processor, or waits for its last few sources, receives little while it waits.
+
+| Option | Result in the model |
+|---|---|
+| Delete the verdict on inbound links | Full shuffles lose at most 0.8 s. But a rollup of four blocks with a slow receiver takes 23.1 s, over its limit of 22.6 s |
+| Never count fetches toward it | A host whose link is 100 times slower in both directions is no longer found in 15 s |
+| **Count fetches as contended, so that they need four times the evidence** | A very slow receiver is found after 4 to 6 s instead of within 1.5 s. No time of 36 full shuffles with a slow link changes |
+
+The transfers of those machines were not recorded, so the gain there is not measured. The other false verdicts, mostly on senders during the maps, caused 3 cancelled reruns in the two warm runs.

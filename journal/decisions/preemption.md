@@ -61,7 +61,7 @@ how many did so at once. The code also let the wait for a local slot, and a sear
 | Until they hold a quarter of its slots, or four | Passes `PreemptionTest` (at most 224 members). Five lost maps no longer rerun at once, although their reducers have fetched almost nothing |
 | **That, or while the group has fetched for less time than a map takes** | Both pass. The Parquet and shuffle columns below stay within 0.2 s |
 
-This replaces the separate limit on speculative maps, and the second test of disk saturation that `Preemptor` had beside `ExtraWorkGate`'s. It has not run on machines.
+This replaces the separate limit on speculative maps, and the second test of disk saturation that `Preemptor` had beside `SpeculationGate`'s. It has not run on machines.
 
 The same review found that the search for victims stopped after 32 jobs even if the quota protected all of them. With 40 small jobs of a low priority,
 a top-priority job got 0 of the 360 slots that it could preempt.

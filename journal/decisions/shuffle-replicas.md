@@ -54,8 +54,5 @@ With output on HDFS, 6 workers and the kill at 90% of the maps, 3 finished maps 
 
 ## Not done
 
-- Reruns still preempt waiting reducers.
-- A worker serves a replica from a local download, so storage cannot yet hold a shuffle that the disks cannot.
-- A source announces only the waits before a part, for up to 4 MiB. Whether that ends the reruns of a healthy full shuffle needs separate machines.
 - Replicas on HDFS have the default replication, which writes about 3% of the rollup's input.
-- In the model, [a slow sender](../bugs/slow-sender-delays-last-maps.md) costs about 0.3 s more than before.
+- An upload is synced on three saturated disks, which takes about 0.35 s. It needs to outlive only its worker, so skipping the sync would shorten the window of loss.

@@ -150,13 +150,12 @@ Some have a judgment from reading the code, which is no test. A few were seen on
 - After a restart of the KMS, jobs in encryption zones waited about 60 s for a new token.
 - A flapping output mount failed a pipeline's restart once.
 - A benchmark once stalled before its first job.
-- The simulation once failed with "recomputed without a damaged stage", when files of skipped records were missing at the assembly (`Scenario.fromSeed(88).withReruns()`). The draws have changed since.
-- By reading: an upload or download of a shuffle replica has no timeout of its own, and `drain --within` is sent once, so a worker that misses it is drained but stays.
+- By reading: the deadline of `drain --within` is not logged, so a worker that misses it while the leader fails too is drained but stays.
 - By reading: S3 buffers are not charged to `--task-memory`; a table keeps a `millrace.job.ID` property for every job; an isolated user can make the coordinator contact any REST URL.
 
 **Configurations**
 
-- Shuffle replicas, handover and eviction with isolated users; handover and eviction on S3; the worker's systemd unit. Tables with isolated users, OAuth2, Kerberos or thousands of files; a REST catalog while nodes fail.
+- Shuffle replicas of isolated users on HDFS or S3; the worker's systemd unit. Tables with isolated users, OAuth2, Kerberos or thousands of files; a REST catalog while nodes fail.
 - The billing rollup's full shape on HDFS or off loopback; the loss of a rack; `distcp` of a state directory.
 - Clock skew between coordinators; replacing the keys while jobs are active.
 - Files that real Hive or Trino wrote; the Gradle example. `bin/test-release` builds the Maven example.

@@ -47,7 +47,7 @@ A model that had not written these changes compared every changed or deleted tes
 | Suspended jobs no longer rerun maps | **Justified, and tightened:** the first job must still run when the second commits | `LastingFaultTest` |
 | A sample of 4.3 million records | **The input is restored,** although the overflow can no longer occur | `AppendBufferTest.sortsABatchOfMillionsOfRecords` |
 | No copy while another job waits for slots: the assertion sees only peers | **Narrower by design, and renamed.** Small outputs always go to storage, and 54 do in this test | `SaturationTest.aSlowSourceCausesNoRerunOrPeerReplicaWhileAnotherJobWaitsForSlots` |
-| The time limit with a slow sender | **A regression,** with its original limit as an [expected failure](../bugs/slow-sender-delays-last-maps.md) | `DiskBoundTest.aSlowSenderKeepsTheRollupWithinAQuarterOfItsDiskLimit` |
+| The time limit with a slow sender | A regression until maps ran in the reducers' slots. It passes with its original limit | `DiskBoundTest.aSlowSenderKeepsTheRollupWithinAQuarterOfItsDiskLimit` |
 | Four backups win; the limit on avoided workers; `FetchQueuesTest`; reruns behind a slow link; merges that a worker starts by itself | **Justified.** Each checked a deleted mechanism. Their replacements keep the workload and check the time, the exact set of suspect workers, or the rows. The last has 20 maps in place of 520; `ScenarioIT` still merges by the real policy | `UnmeasuredLinkTest`, `HostTest`, `ScenarioIT.s2*`, `ShuffleTest` |
 | `ShuffleSimulationTest` no longer checks that merged files are deleted | **Moved.** `WorkerCore` treats a merge as it does a download, whose file `NOTHING_LEAKS` and `INVENTORY_MATCHES_FILES` check | `WorkerSimulationTest` |
 

@@ -7,6 +7,7 @@ import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.model.ModelWorker;
 import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.protocol.PartitionGroups;
 import dev.millrace.protocol.message.AttemptId;
@@ -51,6 +52,29 @@ class GroupAssignmentTest {
           .extracting(List::size)
           .containsOnly(expectedSize);
     }
+  }
+
+  @Test
+  void aGroupAndItsBackupDivideTheirPartitionsOnceBothHaveFetched() {
+    var large = new ModelCluster(CoreConfig.DEFAULT, 1);
+    large.addWorkers(20, 2);
+    var shuffle = new ModelJob("shuffle", 100, 240);
+    shuffle.segmentBytes = 100 << 10;
+    shuffle.reduceCpuMillis = 6_000;
+    large.submitJob(shuffle);
+    large.runUntil(() -> large.getStatus(shuffle).summary().maps().finished() >= 80);
+    large.workers.getFirst().inboundSlowdown = 30;
+    large.runFor(1_500);
+    large.addWorkers(1, 2);
+    large.runFor(4_000);
+    large.workers.getFirst().inboundSlowdown = 1;
+
+    assertThat(large.awaitCommit(shuffle).attempts().backups()).isGreaterThan(6);
+    assertThat(large.getTimeline(shuffle))
+        .filteredOn(attempt -> attempt.state() == AttemptState.CANCELLED)
+        .filteredOn(attempt -> attempt.endEpochMillis() - attempt.startEpochMillis() > 1_000)
+        .as("only the first partition of each of the two groups")
+        .hasSizeLessThanOrEqualTo(2);
   }
 
   @Test

@@ -13,9 +13,11 @@ import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.Heartbeat;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** Asks the {@link SpeculationGate} for a backup of each attempt that a new one would overtake. */
@@ -99,16 +101,22 @@ public final class BackupPolicy {
         && task.needsResult()
         && !task.isBackupRequested()
         && task.getRunning().stream().allMatch(Attempt::isStraggling)) {
+      // Two groups with the same partitions would otherwise reduce and write all of them twice.
+      boolean wasWaiting = attempt.isWaitingInGroup();
+      BooleanSupplier mustBeAhead =
+          () ->
+              isSilent || (wasWaiting && attempt.getProgress().getPhase() == AttemptPhase.REDUCING);
       gate.requestBackup(
-          attempt, () -> attempt.isStraggling() || hasUsefulBackup(attempt, isSilent));
+          attempt,
+          () -> attempt.isStraggling() || hasUsefulBackup(attempt, mustBeAhead.getAsBoolean()));
     }
   }
 
   /** A started backup may overtake a slow attempt, but not one that has merely paused. */
-  private static boolean hasUsefulBackup(Attempt attempt, boolean wasSilent) {
+  private static boolean hasUsefulBackup(Attempt attempt, boolean mustBeAhead) {
     Attempt backup = attempt.getTask().getRunning().getLast();
     return !backup.equals(attempt)
-        && (!wasSilent || backup.getProgress().isAheadOf(attempt.getProgress()));
+        && (!mustBeAhead || backup.getProgress().isAheadOf(attempt.getProgress()));
   }
 
   /**
