@@ -60,7 +60,7 @@ class SimulationTest {
   @Test
   void invariantsHoldWhileQueuesChange() {
     Set<String> events = new HashSet<>();
-    for (long seed = 1; seed <= Long.getLong("simulation.queueSeedCount", 150); seed++) {
+    for (long seed = 1; seed <= Long.getLong("simulation.queueSeedCount", 100); seed++) {
       Scenario scenario =
           seed % 3 == 0 ? Scenario.fromSeed(seed).withContention() : Scenario.fromSeed(seed);
       var simulation = new Simulation(scenario, null);

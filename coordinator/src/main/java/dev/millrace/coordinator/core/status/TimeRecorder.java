@@ -250,9 +250,12 @@ public final class TimeRecorder implements GraphListener {
         } else if (progress.getPhase() == AttemptPhase.REDUCING
             && stalledMillis > Math.max(MIN_STALL_MILLIS, account.times.getStallMillis())
             && !account.pauseMillis.containsKey(attempt)
-            && attempt.getWorker().isHealthy()
-            && attempt.toView().partition() instanceof UnfinishedPartition partition) {
-          account.times.setStallMillis(stalledMillis).setStallDescription(partition.description());
+            && attempt.getWorker().isHealthy()) {
+          UnfinishedPartition partition = attempt.toView().partition();
+          account
+              .times
+              .setStallMillis(stalledMillis)
+              .setStallDescription(partition == null ? "" : partition.description());
         }
       }
     }
