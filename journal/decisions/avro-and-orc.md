@@ -17,3 +17,6 @@ What the libraries do silently, and the reader therefore checks:
 | Avro | `hasNext` returns false both for a truncated block and for an empty one in mid-file |
 | ORC | Concatenated files are read as one of them. Without a key, encrypted columns are masked. The events of Hive ACID are unwrapped |
 | ORC | -3.499999 s, as pyarrow writes it, is read as -4.499999 s. The first fixture found that. -0.5 s, as Spark writes it, is read as 0.5 s, and the file cannot show it |
+
+The [times](../../docs/performance.md#avro-and-orc) are those of the first version, without tuning. An earlier series on the same 4 cores gave 7.6 to 8.1 s for a first job on the large ORC input,
+and 11.7 to 15.1 s on the Avro one, with one repeated job of 10.4 s. Not tried: ORC's dictionaries and statistics, and timestamps as one word, which the generated loop would read directly.
