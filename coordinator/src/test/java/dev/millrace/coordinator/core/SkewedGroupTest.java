@@ -6,9 +6,12 @@ import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.model.ModelWorker;
 import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.TaskKind;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Groups of partitions of unequal sizes, on eight workers of which every second one is slower. */
@@ -63,6 +66,33 @@ class SkewedGroupTest {
         .filteredOn(start -> HEAVY_PARTITIONS.contains(start.getAttempt().getTaskIndex()))
         .hasSameSizeAs(HEAVY_PARTITIONS)
         .allMatch(start -> start.getFurtherMembersCount() == 0);
+  }
+
+  @Test
+  void neitherANewWorkerNorANewLeaderCutsLongGroupsOfSmallPartitions() {
+    job.segmentBytes = 1_000;
+    IntStream.range(100, 118).forEach(partition -> job.sizeFactors.put(partition, 400));
+    HEAVY_PARTITIONS.forEach(partition -> job.sizeFactors.put(partition, 400));
+    job.reduceCpuMillis = 1;
+    job.request.setBackupsEnabled(false);
+    cluster.submitJob(job);
+    while (cluster.getStatus(job).summary().maps().finished() < job.mapCount * 3 / 4) {
+      cluster.runFor(50);
+    }
+    cluster.workers.getFirst().cpuSlowdown = 20;
+    assertThat(cluster.workers.stream().flatMap(worker -> worker.receivedStarts.stream()))
+        .anyMatch(start -> start.getFurtherMembersCount() >= 16);
+
+    cluster.addWorkers(1, 4);
+    cluster.runFor(300);
+    List<AttemptView> attempts = new ArrayList<>(cluster.getTimeline(job));
+    cluster.restartCoordinator();
+    cluster.awaitCommit(job);
+    attempts.addAll(cluster.getTimeline(job));
+
+    assertThat(attempts)
+        .filteredOn(attempt -> attempt.kind() == TaskKind.REDUCE)
+        .noneMatch(attempt -> "More slots have joined the cluster".equals(attempt.message()));
   }
 
   @Test

@@ -154,7 +154,7 @@ public final class ProgressTracker {
     int backlog =
         job.getMaps().getTaskCount() - job.countAwaitedMaps() - report.getFetchedMapCount();
     return backlog <= BACKLOG_FRACTION * job.getAvailableOutputCount()
-        && (job.countAwaitedMaps() > 0 || hasSlowSource);
+        && (job.countAwaitedMaps() > 0 || (hasSlowSource && !reducer.getStage().isInTail()));
   }
 
   /** Ignores reducers, whose cost depends on their keys, of which their peers say nothing. */

@@ -73,11 +73,12 @@ public final class FailoverGrace {
     }
   }
 
-  /** Like a silent worker's maps, they are extra work, and must displace no other task. */
+  /** Like a silent worker's maps, they are extra work, and must delay no other task. */
   private boolean areRerunsDue(Job job, int slotCount) {
     int rerunCount = job.getMaps().getWinners().getWinnerCount() - job.getAvailableOutputCount();
     return gate.isOpenFor(job.getMaps())
-        && job.getReduces().getAssignmentCount() <= Math.max(0, slotCount - rerunCount)
+        && (!job.getMaps().getWinners().isComplete()
+            || job.getReduces().getAssignmentCount() <= Math.max(0, slotCount - rerunCount))
         && graph.listJobs().stream().noneMatch(other -> competesForSlots(other, job));
   }
 

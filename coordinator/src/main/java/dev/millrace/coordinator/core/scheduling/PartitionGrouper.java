@@ -149,16 +149,22 @@ final class PartitionGrouper {
 
   /**
    * Returns members to the queue if slots have joined the cluster since their groups were formed,
-   * while those still wait for maps. The oldest groups are the largest.
+   * while those still wait for maps. The oldest groups are the largest. To a new leader, all slots
+   * have just joined.
    */
   static void shrinkOversizedGroups(Job job, Cluster cluster, TaskGraph graph) {
     if (!job.isOutputMissing() || job.getReduces().getWinners().getWinnerCount() > 0) {
       return;
     }
+    PartitionSizes sizes = job.getAttachment(PartitionSizes.KEY);
     for (Attempt reducer : job.getFetchingReducers().stream().limit(BoundedScan.LIMIT).toList()) {
       int size = computeGroupSize(job.getReduces(), reducer.getWorker(), cluster);
       List<Attempt> members = reducer.getGroupMembers();
-      if (members.size() >= 2 * size) {
+      double weight =
+          members.stream()
+              .mapToDouble(member -> sizes.getWeight(member.getTask().getIndex()))
+              .sum();
+      if (!reducer.isAdopted() && Math.min(weight, members.size()) >= 2 * size) {
         graph.cancelAttempts(
             members.subList(size, members.size()).reversed(), "More slots have joined the cluster");
       }
