@@ -79,7 +79,8 @@ public final class StorageReplicas {
   StorageReplicas(DefineJob definition, Access access) {
     this.definition = definition;
     this.access = access;
-    if (definition.getMapCount() >= 256) { // Loads the storage client during the first maps.
+    // Loads the storage client during the first maps. S3's takes seconds on a busy worker.
+    if (definition.getMapCount() >= 256 || definition.getAttemptDirectoryUri().startsWith("s3")) {
       StoragePath directory = StoragePath.parse(definition.getAttemptDirectoryUri());
       var _ = submitTransfer(UPLOAD_THREADS, 0, _ -> access.getStorage().exists(directory));
     }
