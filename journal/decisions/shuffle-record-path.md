@@ -46,7 +46,7 @@ disjoint inputs are special cases, and by counting instructions it would equal t
 
 What remains of 480 ns, in one profile: the kernel's copies 85, the gather 95, the merge 85, the two record hashes 55, the sort 50, collecting 48, encoding 50.
 
-## Result files of a pipeline
+## Result files of a pipeline, as deltas
 
 Zstandard took 240 ns of each event's 1,900, for results of 26 bytes. Its time goes into many short matches, so a lower level gains little.
 
@@ -61,3 +61,49 @@ Zstandard took 240 ns of each event's 1,900, for results of 26 bytes. Its time g
 
 In a job's profile the writer fell from 215 ns to between 130 and 150, and the reader stayed at about 70. That is far less than the table promised: encoding the deltas takes 60 ns there, for an unknown reason.
 A block whose deltas save less than a third is compressed as before. The choice depends only on the records, because the next stage's splits depend on the files' lengths.
+
+## A second round: batches and packed results
+
+Nanoseconds an event of `bench/cpu/jobs/Dedup.java`, from async-profiler in the second job of a cluster with two slots, 25 million events and four reducers. Old and new ran side by side on a loaded machine.
+Steps that did not change differ by up to 10%. The prototype's column is from an earlier day, and it has IDs of 16 bytes for 36, no map-side sort, no record hash and no stage result.
+
+| Step | Before | After | Prototype |
+|---|---|---|---|
+| Reading Parquet | 178 | 170 | 72 |
+| Creating records, `map`, encoding | 105 | 115 | 24 |
+| Partitioning and appending | 61 | 63 | 48 |
+| Sorting, gathering, hashing and writing, of both stages | 322 | 294 | 10 and part of 72 |
+| Merging, hashing and grouping | 194 | 189 | 51 and the rest of 72 |
+| Decoding, `reduce` and encoding | 142 | 120 | |
+| Writing and reading the result | 147 | 79 | 0 |
+| The rollup's `map` and fold | 134 | 159 | 92 |
+| The rollup's reducers | 38 | 54 | 73, with de-duplicating |
+
+Each change alone, in pairs of such runs:
+
+| Change | Gain |
+|---|---|
+| **Results are bit-packed** in place of the deltas and entropy coding. Records of equal length form a group, and each of its columns of words keeps only its varying bits | Writing 96 to 60, reading 51 to 36. With texts of varying length, nulls and products of decimals, where the deltas failed and Zstandard searched: 276 to 76, and 92 to 52 |
+| Empty keys are omitted, and Zstandard only frames a packed block | 60 to 52, and 36 to 31 |
+| **The reducer merges and hashes batches** of 128 records, and the job's loop steps through an array | 194 to 167. For many short values of one key it lost, 68 to 92, until adjacent values were copied at once: 52 |
+| Short decoded texts have arrays of 16 bytes | Decoding and encoding again, about 15 |
+| Appended records are written from their entries, not through two cursors | 259 to 238 |
+| The sort's elements hold addresses in place of indexes, which saves a cache miss | 79 to 65 |
+| The verifier's two trials share their first rows, for which it decompresses a page of a million values | 35 to 19, on 12 slots and 100 million events |
+
+A first job on 12 slots lost 300 ns more than a repeated one, mostly while all threads ran profiled code ([the shared executor](shared-executor.md)). Reducers of 500,000 records or more now pass the compilation gate too,
+and the warm-up has a pipeline. For the join, the reduce loop's excess fell from 30 ns to 11, and that of packing and copying the left result from 49 to under 10.
+The warm-up then **cost 59 ns** in the class that decoded every job's results, whose compiled code the next codec invalidated. That class is now copied for each job.
+
+### What did not help
+
+- **The parallel collector**, to avoid G1's barriers: 55.3 against 56.7 CPU s.
+- **Compiling the reduce loop with C2, with `reduce` inlined into it:** 33.1 against 33.0 CPU s.
+- **Other orders of prefetching** in the gather. A random cache line cost 22 ns in each: 44 to 50 for a record of 76 bytes, and 22 for an aligned one of 64.
+
+### What is left
+
+These cores ran a record hash of about 100 instructions in 28 to 41 ns, so the job is limited by instructions, and no step of the shuffle is more than 5% of it. Reading, `map` and encoding take 285 ns,
+so even with the prototype's 338 for the rest, this data would only tie with DuckDB. Fixed-width records would save the lengths, 3 of 62 bytes, and sorting blocks costs as much as the merge's tree; neither was built.
+The largest item is the boundary between the stages, about 160 ns with its encoding and decoding. Passing the reducer's own object to the consumer's `map` would remove it, for [about 330 lines](stage-sizing.md) and a proof that decoding is the identity.
+In a first job, G1 also copies each new page of records out of the young generation, for about 35 ns.

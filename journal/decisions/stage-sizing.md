@@ -27,7 +27,8 @@ Larger splits save 3 to 7%, and **the target of 1.0x remains missed**. The round
 
 - The consumer's default reducer count takes each record as 10 bytes, which is about what such rows occupy. This depends only on declarations, so no analysis and no partitioning decides a number of output files.
 - A consumer that cannot observe its splits gets one for each result file, up to 128 MiB. It then has as many maps as the producer had reducers, so a costly `map` on a large cluster has less parallelism than before.
-- If the producer cannot observe its partitions either, its default count is rounded up to a multiple of four.
+- If the producer cannot observe its partitions either, the coordinator rounds its default count up to a multiple of the healthy slots, by at most a factor of four.
+  A multiple of four, the first rule, gave 12 reducers and then 12 maps on 16 cores. The logged plan has the count, so a successor keeps it.
 
 A job cannot observe its tasks if its jar is confined and has no static state, and its class has no field, `setUp`, `tearDown`, `finishMap` or partitioner. `--max-bad-records` exposes splits, and turns both off.
 A sequential run keeps the plain counts. The message of a bad record in a result no longer has an offset, which would differ.

@@ -143,7 +143,7 @@ public record JobExplanation(List<Stage> stages) {
       reducerCount = -1; // The cluster chooses.
     }
     boolean isKnown = readStages.isEmpty();
-    readStages.addAll(stage.lookups());
+    stage.lookups().stream().filter(name -> !readStages.contains(name)).forEach(readStages::add);
     reducerCount =
         stage.chooseReducerCount(job.definition.reducerCount(), isKnown ? reducerCount : -1);
     return new Stage(
