@@ -71,7 +71,8 @@
 |---|---|
 | [Sorting in a map](decisions/map-side-sort.md) | A small hash table groups equal keys, and a radix sort orders its entries. Other records are appended and gathered |
 | [An aggregated result](decisions/stage-sizing.md) | Larger splits for its consumer save 3 to 7%. Storing the consumer's fold gained no more, and was removed |
-| [The shuffle's cost for each record](decisions/shuffle-record-path.md) | One sort by sampled prefixes and wider merge codes save a fifth. Stage results are delta-encoded |
+| [The shuffle's cost for each record](decisions/shuffle-record-path.md) | One sort by sampled prefixes, wider merge codes and batches in the reducer. Stage results are bit-packed. The profile is flat |
+| [Left joins](decisions/left-joins.md) | A stage maps the left source, a Bloom filter of its result drops right records, and a tag makes that exact |
 | [When to compress the shuffle](decisions/shuffle-compression.md) | Only while processors wait for disks, or a slot gets less than 100 MB/s |
 | [The segment format](decisions/segment-format.md) | Each block has a chained checksum. Compressed, large blocks use Zstandard and small ones LZ4 |
 | [Shuffle encryption](decisions/shuffle-encryption.md) | Maps encrypt their segments and requests carry an HMAC, in place of TLS for each fetch |

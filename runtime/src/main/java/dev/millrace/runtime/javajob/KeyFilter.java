@@ -1,10 +1,10 @@
 package dev.millrace.runtime.javajob;
 
+import dev.millrace.format.record.ContentHash;
 import dev.millrace.format.record.Loops;
 import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.TaskContext;
 import dev.millrace.format.stage.ResultReader;
-import dev.millrace.shuffle.segment.RecordHasher;
 import dev.millrace.table.pipeline.StageLayout;
 import dev.millrace.table.pipeline.StageSizing;
 import java.lang.ref.WeakReference;
@@ -96,7 +96,7 @@ final class KeyFilter {
     long[] hashes = new long[recordCount];
     for (int index = 0; index < recordCount; index++) {
       int offset = offsets[2 * index];
-      hashes[index] = RecordHasher.hashKey(bytes, offset, offsets[2 * index + 1] - offset);
+      hashes[index] = ContentHash.hashBytes(bytes, offset, offsets[2 * index + 1] - offset);
     }
     return hashes;
   }

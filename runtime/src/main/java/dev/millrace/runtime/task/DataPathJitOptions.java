@@ -120,7 +120,7 @@ public final class DataPathJitOptions {
           "dev.millrace.shuffle.merge.RunStore::*",
           "dev.millrace.shuffle.merge.SegmentStore::*Segment*",
           "dev.millrace.shuffle.segment.BlockReader::*Segment",
-          "dev.millrace.shuffle.segment.ContentHash::hashStripes",
+          "dev.millrace.format.record.ContentHash::hashStripes",
           "dev.millrace.shuffle.segment.RecordCursor::nextKey",
           "dev.millrace.runtime.task.ReduceInput::seekKey",
           "dev.millrace.runtime.task.ReduceInput::loadBatch",

@@ -1,6 +1,7 @@
 package dev.millrace.shuffle.segment;
 
 import dev.millrace.format.record.ByteArrays;
+import dev.millrace.format.record.ContentHash;
 
 /**
  * Computes the totals and the digest of a sequence of records from their logical content: each
@@ -15,11 +16,6 @@ public final class RecordHasher {
   private long byteCount;
   private long checksum;
   private long digest;
-
-  /** Returns a hash of a key in a padded array, all of whose bits are uniform. */
-  public static long hashKey(byte[] key, int offset, int length) {
-    return mixBits(ContentHash.hashBytes(key, offset, length));
-  }
 
   /** Sets the partition and key of the values that follow. */
   public void setKey(int partition, byte[] key, int offset, int length) {

@@ -1,8 +1,7 @@
-package dev.millrace.shuffle.segment;
+package dev.millrace.format.record;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.shuffle.memory.TaskMemory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +16,7 @@ class ContentHashTest {
   @ParameterizedTest
   @ValueSource(bytes = {0, '0', -1})
   void differsForEveryLengthAndEveryFlippedBit(byte fillByte) {
-    byte[] bytes = new byte[MAX_LENGTH + TaskMemory.PADDING_BYTES];
+    byte[] bytes = new byte[MAX_LENGTH + RecordBatch.PADDING_BYTES];
     Arrays.fill(bytes, fillByte);
     List<Long> hashes = new ArrayList<>();
     for (int length = 0; length <= MAX_LENGTH; length++) {
@@ -30,7 +29,7 @@ class ContentHashTest {
   @Test
   void differsForEveryPairOfFlippedBits() {
     int length = 130;
-    byte[] bytes = new byte[length + TaskMemory.PADDING_BYTES];
+    byte[] bytes = new byte[length + RecordBatch.PADDING_BYTES];
     List<Long> hashes = new ArrayList<>();
     for (int bitIndex = 0; bitIndex < 8 * length; bitIndex++) {
       flipBit(bytes, bitIndex);
@@ -43,7 +42,7 @@ class ContentHashTest {
   @ParameterizedTest
   @ValueSource(ints = {8, 16, 32, 64})
   void differsWhenPartsAreExchanged(int partLength) {
-    byte[] bytes = new byte[256 + TaskMemory.PADDING_BYTES];
+    byte[] bytes = new byte[256 + RecordBatch.PADDING_BYTES];
     new Random(1).nextBytes(bytes);
     List<Long> hashes = new ArrayList<>(List.of(ContentHash.hashBytes(bytes, 0, 256)));
     for (int first = 0; first < 256; first += partLength) {
@@ -62,7 +61,7 @@ class ContentHashTest {
     byte[] bytes = new byte[2 * MAX_LENGTH];
     new Random(2).nextBytes(bytes);
     for (int length = 0; length <= MAX_LENGTH; length++) {
-      byte[] isolated = new byte[length + TaskMemory.PADDING_BYTES];
+      byte[] isolated = new byte[length + RecordBatch.PADDING_BYTES];
       System.arraycopy(bytes, 37, isolated, 0, length);
       assertThat(ContentHash.hashBytes(bytes, 37, length))
           .isEqualTo(ContentHash.hashBytes(isolated, 0, length));

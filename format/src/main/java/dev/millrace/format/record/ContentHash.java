@@ -1,12 +1,10 @@
-package dev.millrace.shuffle.segment;
-
-import dev.millrace.format.record.ByteArrays;
+package dev.millrace.format.record;
 
 /**
  * A 64-bit hash of a padded range that detects accidental changes. Unlike a general-purpose hash it
  * has no cases for the last bytes, whose branches are unpredictable when lengths vary.
  */
-final class ContentHash {
+public final class ContentHash {
   private static final int HALF_STRIPE_BYTES = ByteArrays.MAX_MASKED_BYTES;
   private static final int STRIPE_BYTES = 2 * HALF_STRIPE_BYTES;
 
@@ -19,7 +17,7 @@ final class ContentHash {
 
   private ContentHash() {}
 
-  static long hashBytes(byte[] padded, int offset, int length) {
+  public static long hashBytes(byte[] padded, int offset, int length) {
     long seed = (length + 1L) * LENGTH_MULTIPLIER;
     if (length > STRIPE_BYTES) {
       return hashStripes(padded, offset, offset + length, seed);
