@@ -11,7 +11,7 @@ import dev.millrace.storage.StorageException;
 import dev.millrace.table.manifest.InputManifest;
 import dev.millrace.table.manifest.ListingScope;
 import dev.millrace.table.pipeline.PipelineGraph;
-import dev.millrace.table.predicate.InputPredicates;
+import dev.millrace.table.pipeline.InputPredicates;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Map;

@@ -16,7 +16,7 @@ import dev.millrace.table.TableScan;
 import dev.millrace.table.catalog.TableUri;
 import dev.millrace.table.manifest.ListingScope;
 import dev.millrace.table.pipeline.PipelineGraph;
-import dev.millrace.table.predicate.InputPredicates;
+import dev.millrace.table.pipeline.InputPredicates;
 import dev.millrace.table.predicate.RowPredicate;
 import dev.millrace.table.routing.TableScans;
 import java.util.List;

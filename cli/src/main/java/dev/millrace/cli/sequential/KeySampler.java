@@ -5,7 +5,7 @@ import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.Formats;
 import dev.millrace.format.reader.SplitInput;
-import dev.millrace.format.record.InputSource;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.format.record.RangePartitioner;
 import dev.millrace.format.record.RecordBatch;

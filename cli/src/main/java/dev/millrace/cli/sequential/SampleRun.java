@@ -8,7 +8,7 @@ import dev.millrace.cli.support.Formats;
 import dev.millrace.format.reader.SplitInput;
 import dev.millrace.format.record.BadRecordSink;
 import dev.millrace.format.record.InputChunk;
-import dev.millrace.format.record.InputSource;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.InputTally;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.format.record.RowSink;

@@ -33,7 +33,7 @@ import dev.millrace.table.manifest.InputSplit;
 import dev.millrace.table.manifest.ListingScope;
 import dev.millrace.table.manifest.SplitPlanner;
 import dev.millrace.table.pipeline.PipelineGraph;
-import dev.millrace.table.predicate.InputPredicates;
+import dev.millrace.table.pipeline.InputPredicates;
 import dev.millrace.table.predicate.RowPredicate;
 import dev.millrace.table.routing.TableScans;
 import java.io.IOException;

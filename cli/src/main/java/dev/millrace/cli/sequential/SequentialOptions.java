@@ -10,7 +10,7 @@ import dev.millrace.cli.support.JsonOption;
 import dev.millrace.cli.support.OptionChecks;
 import dev.millrace.format.record.TaskFailure;
 import dev.millrace.storage.StoragePath;
-import dev.millrace.table.predicate.InputPredicates;
+import dev.millrace.table.pipeline.InputPredicates;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

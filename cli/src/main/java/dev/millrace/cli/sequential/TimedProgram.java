@@ -2,7 +2,7 @@ package dev.millrace.cli.sequential;
 
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.format.record.Aggregates;
-import dev.millrace.format.record.InputSource;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.RecordSink;
 import dev.millrace.format.record.RowSink;
 import dev.millrace.format.record.SortedRecords;

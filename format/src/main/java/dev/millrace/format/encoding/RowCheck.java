@@ -1,5 +1,6 @@
 package dev.millrace.format.encoding;
 
+import dev.millrace.format.record.InputChunk;
 import dev.millrace.api.internal.Utf8;
 import dev.millrace.format.record.RowShape;
 import dev.millrace.format.record.TaskContext;
@@ -36,7 +37,7 @@ public final class RowCheck {
       recordFailure("is empty, and an empty line is no record", bytes, start, lineFeed);
     } else if (bytes[lineFeed - 1] == '\r') {
       recordFailure("ends with a CR, which is read as part of CRLF", bytes, start, lineFeed);
-    } else if (RecordFilter.skipNonText(bytes, start) > start) {
+    } else if (InputChunk.skipNonText(bytes, start) > start) {
       recordFailure(
           "starts with a byte order mark, NUL or Control-Z, which readers drop",
           bytes,

@@ -1,5 +1,6 @@
 package dev.millrace.format.reader;
 
+import dev.millrace.format.vector.InputColumns;
 import dev.millrace.format.filter.InputFilter;
 import dev.millrace.format.range.RangeSource;
 import dev.millrace.format.range.StorageFailures;
@@ -73,7 +74,7 @@ public final class ColumnCheck {
 
   private void checkSource(JobSettings settings, int sourceIndex, String inputName)
       throws IOException {
-    var projection = new Projection(settings.getInputColumns(sourceIndex), false);
+    var projection = new Projection(InputColumns.getColumns(settings, sourceIndex), false);
     if (projection.fields().isEmpty()) {
       SplitInput.checkNoPredicate(settings);
       return;

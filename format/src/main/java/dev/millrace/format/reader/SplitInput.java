@@ -9,7 +9,7 @@ import dev.millrace.format.range.RangeSequence;
 import dev.millrace.format.range.RangeSource;
 import dev.millrace.format.record.InputChunk;
 import dev.millrace.format.record.InputOption;
-import dev.millrace.format.record.InputSource;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.InputTally;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.format.record.ResultBlock;

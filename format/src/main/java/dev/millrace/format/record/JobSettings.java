@@ -1,6 +1,5 @@
 package dev.millrace.format.record;
 
-import dev.millrace.format.vector.Field;
 import dev.millrace.table.pipeline.Confinement;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -25,7 +24,6 @@ public record JobSettings(Map<String, String> values) {
   private static final String JOB_CLASS = "java.class";
   private static final String MAP_COUNT = "job.mapCount";
   private static final String LIBRARIES = "java.libraries";
-  private static final String COLUMNS_PREFIX = "input.columns.";
   private static final String HEADER = "input.header";
 
   public JobSettings {
@@ -97,17 +95,6 @@ public record JobSettings(Map<String, String> values) {
         .findValue(this)
         .map(Charset::forName)
         .orElse(StandardCharsets.UTF_8);
-  }
-
-  /** Returns the columns that the job reads from a source, or none if it maps lines. */
-  public List<Field> getInputColumns(int sourceIndex) {
-    return Field.parseFields(getValue(COLUMNS_PREFIX + sourceIndex).orElse(""));
-  }
-
-  public JobSettings withInputColumns(int sourceIndex, List<Field> fields) {
-    return fields.isEmpty()
-        ? this
-        : withValue(COLUMNS_PREFIX + sourceIndex, Field.formatFields(fields));
   }
 
   public Optional<String> getValue(String key) {

@@ -50,7 +50,7 @@ final class CarriageReturnLines extends BulkInputStream {
     byte[] bytes = chunk.bytes();
     CsvParser parser = layout.createCsvParser(layout.delimiter());
     for (int start = chunk.start(); layout.joinsLines() && start < chunk.end(); ) {
-      start = RecordFilter.skipNonText(bytes, start);
+      start = InputChunk.skipNonText(bytes, start);
       int end = parser.findRecordEnd(bytes, start, chunk.end(), true);
       for (int index = start; index < end; index++) {
         if (bytes[index] == '\n' && !lineFeedOffsets.contains(chunk.getOffset(index))) {

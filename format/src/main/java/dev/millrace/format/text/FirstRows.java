@@ -2,6 +2,7 @@ package dev.millrace.format.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.millrace.format.record.InputChunk;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.CsvParser;
 import dev.millrace.format.record.TextLayout.Quoting;
@@ -36,7 +37,7 @@ record FirstRows(byte[] bytes, int limit, boolean isComplete) {
   }
 
   byte[] copyLine(int start) {
-    return copyRecord(RecordFilter.skipNonText(bytes, start), findNextLine(start) - 1);
+    return copyRecord(InputChunk.skipNonText(bytes, start), findNextLine(start) - 1);
   }
 
   String getLineText(int start) {
@@ -58,7 +59,7 @@ record FirstRows(byte[] bytes, int limit, boolean isComplete) {
         quoting.opensField() ? new CsvParser(delimiter, quoting == Quoting.BACKSLASH, width) : null;
     List<SampleRow> rows = new ArrayList<>();
     while (start < limit && rows.size() < maxCount) {
-      start = RecordFilter.skipNonText(bytes, start);
+      start = InputChunk.skipNonText(bytes, start);
       int lineFeed =
           parser == null
               ? findNextLine(start) - 1

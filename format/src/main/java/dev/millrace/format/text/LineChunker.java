@@ -232,7 +232,7 @@ final class LineChunker {
       int lastQuote = Bytes.findAfterLastByte(buffer, quote, lineFeed, QUOTE) - 1;
       long nextOffset = getOffset(lineFeed + 1);
       if (lineBreakCheck.mayOpenField(
-          buffer, RecordFilter.skipNonText(buffer, lineStart), lastQuote)) {
+          buffer, InputChunk.skipNonText(buffer, lineStart), lastQuote)) {
         nextOffset = checkRecord(getOffset(lineStart), nextOffset);
       }
       end = getIndex(endOffset);
@@ -270,7 +270,7 @@ final class LineChunker {
       int lineFeed =
           startsInQuotes
               ? parser.findContinuationEnd(buffer, start, end, isLast)
-              : parser.findRecordEnd(buffer, RecordFilter.skipNonText(buffer, start), end, isLast);
+              : parser.findRecordEnd(buffer, InputChunk.skipNonText(buffer, start), end, isLast);
       if (lineFeed != CsvParser.NEEDS_MORE_BYTES) {
         return lineFeed == CsvParser.NO_END ? -1 : getOffset(lineFeed + 1);
       }

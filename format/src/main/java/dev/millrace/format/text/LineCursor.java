@@ -45,7 +45,7 @@ public final class LineCursor {
   public boolean advance() {
     while (nextStart < chunk.end()) {
       int lineStart = nextStart;
-      start = RecordFilter.skipNonText(bytes, lineStart);
+      start = InputChunk.skipNonText(bytes, lineStart);
       int lineFeed =
           csvParser == null
               ? Bytes.findByte(bytes, start, chunk.end(), (byte) '\n')

@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class RecordFilter {
   static final String FIELDS_DIRECTIVE = "#Fields:";
 
-  /** The end-of-file character that {@code copy a+b} appends on Windows. */
-  private static final byte CONTROL_Z = 0x1a;
-
   private static final String OTHER_HEADER =
       "is a header with other columns, or another order, than the first; divide the file there or,"
           + " if the line is a record, pass --repeated-header keep";
@@ -51,25 +48,6 @@ public final class RecordFilter {
             ? 0
             : requireNonNull(headerPattern).computeLengthMask(header.repeatedTitles());
     numericColumnIndex = header == null ? -1 : header.numericColumnIndex();
-  }
-
-  /**
-   * Returns the index after any byte order marks, NULs and Control-Zs that start a line. The line
-   * must end with an LF.
-   */
-  public static int skipNonText(byte[] bytes, int start) {
-    int index = start;
-    while (true) {
-      if (bytes[index] == 0 || bytes[index] == CONTROL_Z) {
-        index++;
-      } else if (bytes[index] == (byte) 0xef
-          && bytes[index + 1] == (byte) 0xbb
-          && bytes[index + 2] == (byte) 0xbf) {
-        index += 3;
-      } else {
-        return index;
-      }
-    }
   }
 
   /** Returns the end of the line from {@code start} to {@code lineFeed}, without a last CR. */
@@ -115,12 +93,12 @@ public final class RecordFilter {
                     && (repeatedLengthMask & (1L << (end - start))) == 0
                     && (numericColumnIndex < 0 || isNumber(bytes, fieldStart, end))));
     return isOrdinary
-        || (skipNonText(bytes, start) == start
+        || (InputChunk.skipNonText(bytes, start) == start
             && findSkipReason(chunk, start, removeCarriageReturn(bytes, start, lineFeed)) == null);
   }
 
   /**
-   * Returns why a line, after {@link #skipNonText} and without its terminator, is no record.
+   * Returns why a line, after {@link InputChunk#skipNonText} and without its terminator, is no record.
    *
    * @throws TaskFailure at a later header that cannot be skipped
    */

@@ -4,7 +4,7 @@ import dev.millrace.api.JobContext.Phase;
 import dev.millrace.api.Partitioner;
 import dev.millrace.format.encoding.ColumnFormatter;
 import dev.millrace.format.record.Aggregates;
-import dev.millrace.format.record.InputSource;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.RecordSink;
 import dev.millrace.format.record.ResultSink;
 import dev.millrace.format.record.RowSink;

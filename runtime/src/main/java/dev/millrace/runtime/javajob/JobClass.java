@@ -1,5 +1,6 @@
 package dev.millrace.runtime.javajob;
 
+import dev.millrace.format.vector.InputColumns;
 import dev.millrace.api.GroupBy;
 import dev.millrace.api.JoinMapper;
 import dev.millrace.api.Lifecycle;
@@ -102,7 +103,7 @@ public record JobClass(
       DataType type = getInputType(index == 1);
       if (type != null && new StageSettings(settings).readsFiles(index)) {
         settings =
-            settings.withInputColumns(index, RecordFactoryGenerator.describeField(type).children());
+            InputColumns.withColumns(settings, index, RecordFactoryGenerator.describeField(type).children());
       }
     }
     if (KeyMethods.hasOwnMethod(keyType, RecordEqualsRewriter::declaresEquals)) {

@@ -7,7 +7,7 @@ import dev.millrace.api.Emitter;
 import dev.millrace.api.Line;
 import dev.millrace.api.Mapper;
 import dev.millrace.format.encoding.Encoding;
-import dev.millrace.format.record.InputSource;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.InputTally;
 import dev.millrace.format.record.InputTally.SkipReason;
 import dev.millrace.format.record.RecordBatch;

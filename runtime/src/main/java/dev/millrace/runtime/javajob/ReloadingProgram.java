@@ -1,7 +1,7 @@
 package dev.millrace.runtime.javajob;
 
 import dev.millrace.format.record.Aggregates;
-import dev.millrace.format.record.InputSource;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.RecordSink;
 import dev.millrace.format.record.RowSink;
 import dev.millrace.format.record.SortedRecords;

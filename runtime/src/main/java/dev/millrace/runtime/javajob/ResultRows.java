@@ -6,7 +6,7 @@ import dev.millrace.api.KeyValue;
 import dev.millrace.format.encoding.ColumnFormatter;
 import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.encoding.Encoding;
-import dev.millrace.format.record.InputSource;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.ResultBlock;
 import dev.millrace.format.vector.BatchColumn;
 import dev.millrace.format.vector.RowBatch;

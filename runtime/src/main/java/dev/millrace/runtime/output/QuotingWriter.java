@@ -2,6 +2,7 @@ package dev.millrace.runtime.output;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.millrace.format.record.InputChunk;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.encoding.EncodedRow;
@@ -157,7 +158,7 @@ final class QuotingWriter implements RowWriter {
       appendField(NO_BYTES, true);
     }
     line[length - 1] = '\n';
-    return RecordFilter.skipNonText(line, 0) == 0
+    return InputChunk.skipNonText(line, 0) == 0
         && (header == null || !header.matchesAnyOrder(line, 0, length - 1));
   }
 

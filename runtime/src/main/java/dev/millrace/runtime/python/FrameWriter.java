@@ -3,7 +3,7 @@ package dev.millrace.runtime.python;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.format.record.InputChunk;
-import dev.millrace.format.record.InputSource;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.format.record.Syntax;
 import dev.millrace.format.record.TaskContext;

@@ -1,8 +1,9 @@
 package dev.millrace.runtime.python;
 
+import dev.millrace.format.vector.InputColumns;
 import dev.millrace.format.record.Aggregates;
 import dev.millrace.format.record.DeclaredExceptions;
-import dev.millrace.format.record.InputSource;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.format.record.RecordSink;
 import dev.millrace.format.record.RowSink;
@@ -103,8 +104,7 @@ public final class PythonProgram implements JobProgram {
   public static JobSettings addColumns(
       JobSettings settings, List<String> columns, boolean hasMapBatch) {
     String lines = String.join("\n", columns);
-    return (hasMapBatch ? settings.withValue(BATCH_COLUMNS, lines) : settings)
-        .withInputColumns(0, Field.parseFields(lines.replaceAll("(?m)^DECIMAL\\S*", "DECIMAL")));
+    return InputColumns.withColumns(hasMapBatch ? settings.withValue(BATCH_COLUMNS, lines) : settings, 0, Field.parseFields(lines.replaceAll("(?m)^DECIMAL\\S*", "DECIMAL")));
   }
 
   /** Returns {@code settings} for a job with the {@link PairColumn} lines {@code columns}. */
@@ -268,7 +268,7 @@ public final class PythonProgram implements JobProgram {
     return settings
         .getValue(LOGGED_COLUMNS)
         .map(Field::parseFields)
-        .orElseGet(() -> settings.getInputColumns(0));
+        .orElseGet(() -> InputColumns.getColumns(settings, 0));
   }
 
   private void runPhase(

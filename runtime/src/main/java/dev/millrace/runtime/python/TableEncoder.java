@@ -4,7 +4,7 @@ import dev.millrace.api.Text;
 import dev.millrace.api.TextAccess;
 import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.record.BadRecords;
-import dev.millrace.format.record.InputSource;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.TaskContext;
 import dev.millrace.format.record.TaskFailure;
 import dev.millrace.format.vector.BatchColumn;

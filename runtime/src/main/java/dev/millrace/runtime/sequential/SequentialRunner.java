@@ -2,7 +2,7 @@ package dev.millrace.runtime.sequential;
 
 import dev.millrace.format.record.BadRecordSink;
 import dev.millrace.format.record.DeclaredExceptions;
-import dev.millrace.format.record.InputSource;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.InputTally;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.format.record.RangePartitioner;

@@ -1,7 +1,7 @@
 package dev.millrace.runtime.streaming;
 
 import dev.millrace.format.record.InputChunk;
-import dev.millrace.format.record.InputSource;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.TaskContext;
 import dev.millrace.format.text.LineCursor;
 import dev.millrace.runtime.pipe.ByteBlock;

@@ -3,7 +3,7 @@ package dev.millrace.runtime.streaming;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.format.record.InputChunk;
-import dev.millrace.format.record.InputSource;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.format.record.RecordSink;
 import dev.millrace.format.record.RowSink;

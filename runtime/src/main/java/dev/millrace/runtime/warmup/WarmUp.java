@@ -24,7 +24,7 @@ import dev.millrace.storage.routing.RoutingStorage;
 import dev.millrace.table.layout.IncompleteNames;
 import dev.millrace.table.listing.InputLister;
 import dev.millrace.table.manifest.InputSplit;
-import dev.millrace.table.predicate.InputPredicates;
+import dev.millrace.table.pipeline.InputPredicates;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,6 +3,7 @@ package dev.millrace.format.parquet;
 import static dev.millrace.format.parquet.ParquetFixture.STORAGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.format.vector.InputColumns;
 import dev.millrace.format.reader.SplitInput;
 import dev.millrace.format.record.InputOption;
 import dev.millrace.format.record.InputTally;
@@ -71,7 +72,7 @@ final class FilterFixture implements AutoCloseable {
 
   static JobSettings createSettings(String predicate, List<Field> fields) {
     return InputOption.WHERE.addToSettings(
-        new JobSettings(Map.of()).withInputColumns(0, fields), predicate);
+        InputColumns.withColumns(new JobSettings(Map.of()), 0, fields), predicate);
   }
 
   /** Returns the values of each row between spaces, or the message of a bad record. */

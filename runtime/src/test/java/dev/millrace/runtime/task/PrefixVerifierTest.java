@@ -3,7 +3,7 @@ package dev.millrace.runtime.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.format.record.InputChunk;
-import dev.millrace.format.record.InputSource;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.RecordSink;
 import dev.millrace.format.record.RowSink;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.millrace.format.record.Aggregates;
-import dev.millrace.format.record.InputSource;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.RecordSink;
 import dev.millrace.format.record.TaskContext;
 import dev.millrace.format.record.TaskFailure.Kind;

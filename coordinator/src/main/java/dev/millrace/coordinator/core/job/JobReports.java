@@ -13,7 +13,7 @@ import dev.millrace.table.WinnerFile;
 import dev.millrace.table.layout.StagingLayout;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the per-file parts of a job's report. */
@@ -35,7 +35,7 @@ final class JobReports {
                         file.getUri(),
                         file.getLength(),
                         file.getFileId(),
-                        TimeUnit.NANOSECONDS.toMillis(file.getModificationTimeNanos())))
+                        Duration.ofNanos(file.getModificationTimeNanos()).toMillis()))
             .toList(),
         List.copyOf(job.getSubmission().getPlan().getSkippedInputUrisList()),
         job.getPartitionsList().stream().map(JobReports::toView).toList(),

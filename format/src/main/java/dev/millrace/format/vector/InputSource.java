@@ -1,7 +1,8 @@
-package dev.millrace.format.record;
+package dev.millrace.format.vector;
 
-import dev.millrace.format.vector.Projection;
-import dev.millrace.format.vector.RowBatch;
+import dev.millrace.format.record.InputChunk;
+import dev.millrace.format.record.InputTally;
+import dev.millrace.format.record.ResultBlock;
 import org.jspecify.annotations.Nullable;
 
 /** The records that one split owns, in order. A program reads only one kind. */

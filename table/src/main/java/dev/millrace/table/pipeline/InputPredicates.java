@@ -1,6 +1,6 @@
-package dev.millrace.table.predicate;
+package dev.millrace.table.pipeline;
 
-import dev.millrace.table.pipeline.PipelineGraph;
+import dev.millrace.table.predicate.RowPredicate;
 import java.util.List;
 import java.util.Map;
 
