@@ -8,8 +8,8 @@ import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageUnavailableException;
 import dev.millrace.table.manifest.InputManifest;
 import dev.millrace.table.manifest.ListingScope;
-import dev.millrace.table.pipeline.StageLayout;
 import dev.millrace.table.pipeline.InputPredicates;
+import dev.millrace.table.pipeline.StageLayout;
 import dev.millrace.table.predicate.RowPredicate;
 import java.util.List;
 

@@ -14,12 +14,13 @@ import dev.millrace.format.record.InputOption;
 import dev.millrace.format.record.InputTally;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.format.vector.Field;
+import dev.millrace.format.vector.InputColumns;
 import dev.millrace.runtime.sequential.SequentialWriter.Tasks;
 import dev.millrace.storage.InputFile;
 import dev.millrace.table.manifest.InputManifest;
+import dev.millrace.table.pipeline.InputPredicates;
 import dev.millrace.table.pipeline.PipelineGraph;
 import dev.millrace.table.pipeline.StageSizing;
-import dev.millrace.table.predicate.InputPredicates;
 import dev.millrace.table.predicate.RowPredicate;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -162,7 +163,7 @@ public record JobExplanation(List<Stage> stages) {
       int sourceIndex,
       RowPredicate predicate)
       throws InterruptedException {
-    List<Field> fields = settings.getInputColumns(sourceIndex);
+    List<Field> fields = InputColumns.getColumns(settings, sourceIndex);
     // Each thread mostly waits for storage.
     try (var pool = Executors.newFixedThreadPool(64)) {
       List<Future<ReadEstimate>> estimates = new ArrayList<>();

@@ -2,12 +2,12 @@ package dev.millrace.cli.sequential;
 
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.format.record.Aggregates;
-import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.RecordSink;
 import dev.millrace.format.record.RowSink;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.format.record.TaskContext;
 import dev.millrace.format.record.TaskFailure;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.runtime.pipe.CommandRunner;
 import dev.millrace.runtime.program.JobProgram;
 import java.time.Duration;

@@ -1,11 +1,10 @@
 package dev.millrace.format.encoding;
 
-import dev.millrace.format.record.InputChunk;
 import dev.millrace.api.internal.Utf8;
+import dev.millrace.format.record.InputChunk;
 import dev.millrace.format.record.RowShape;
 import dev.millrace.format.record.TaskContext;
 import dev.millrace.format.record.TaskFailure;
-import dev.millrace.format.text.RecordFilter;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -78,52 +78,56 @@ final class OrcColumn {
   }
 
   private void copyValue(ColumnVector source, int index) {
-    if (source instanceof LongColumnVector longs) {
-      vector.addBits(longs.vector[index]);
-    } else if (source instanceof BytesColumnVector strings) {
-      int length = strings.length[index];
-      vector.addBytes(
-          length == 0 ? vector.getBytes() : strings.vector[index],
-          length == 0 ? 0 : strings.start[index],
-          length);
-    } else if (source instanceof TimestampColumnVector times) {
-      if (times.time[index] < 0 && times.nanos[index] != 0 && !isFromJava) {
-        throw new IllegalArgumentException(
-            "column "
-                + vector.element.getName()
-                + " has a fraction of a second before 1970, which ORC's writers encode differently");
+    switch (source) {
+      case LongColumnVector longs -> vector.addBits(longs.vector[index]);
+      case BytesColumnVector strings -> {
+        int length = strings.length[index];
+        vector.addBytes(
+            length == 0 ? vector.getBytes() : strings.vector[index],
+            length == 0 ? 0 : strings.start[index],
+            length);
       }
-      vector.addTimestamp(Math.floorDiv(times.time[index], 1_000), times.nanos[index]);
-    } else if (source instanceof DoubleColumnVector doubles) {
-      double value = doubles.vector[index];
-      vector.addBits(
-          type.getCategory() == TypeDescription.Category.FLOAT
-              ? Float.floatToRawIntBits((float) value)
-              : Double.doubleToRawLongBits(value));
-    } else if (source instanceof DecimalColumnVector decimals) {
-      byte[] unscaled =
-          decimals
-              .vector[index]
-              .getHiveDecimal()
-              .bigDecimalValue()
-              .setScale(type.getScale(), RoundingMode.UNNECESSARY)
-              .unscaledValue()
-              .toByteArray();
-      vector.addBytes(unscaled, 0, unscaled.length);
-    } else if (source instanceof StructColumnVector struct) {
-      copyFields(struct.fields, vector, index, 1);
-    } else {
-      var lists = (MultiValuedColumnVector) source;
-      ColumnVector[] parts =
-          lists instanceof MapColumnVector maps
-              ? new ColumnVector[] {maps.keys, maps.values}
-              : new ColumnVector[] {((ListColumnVector) lists).child};
-      copyFields(
-          parts,
-          vector.children.getFirst(),
-          (int) lists.offsets[index],
-          (int) lists.lengths[index]);
-      vector.endList();
+      case TimestampColumnVector times -> {
+        if (times.time[index] < 0 && times.nanos[index] != 0 && !isFromJava) {
+          throw new IllegalArgumentException(
+              "column "
+                  + vector.element.getName()
+                  + " has a fraction of a second before 1970, which ORC's writers encode differently");
+        }
+        vector.addTimestamp(Math.floorDiv(times.time[index], 1_000), times.nanos[index]);
+      }
+      case DoubleColumnVector doubles -> {
+        double value = doubles.vector[index];
+        vector.addBits(
+            type.getCategory() == TypeDescription.Category.FLOAT
+                ? Float.floatToRawIntBits((float) value)
+                : Double.doubleToRawLongBits(value));
+      }
+      case DecimalColumnVector decimals -> {
+        byte[] unscaled =
+            decimals
+                .vector[index]
+                .getHiveDecimal()
+                .bigDecimalValue()
+                .setScale(type.getScale(), RoundingMode.UNNECESSARY)
+                .unscaledValue()
+                .toByteArray();
+        vector.addBytes(unscaled, 0, unscaled.length);
+      }
+      case StructColumnVector struct -> copyFields(struct.fields, vector, index, 1);
+      default -> {
+        var lists = (MultiValuedColumnVector) source;
+        ColumnVector[] parts =
+            lists instanceof MapColumnVector maps
+                ? new ColumnVector[] {maps.keys, maps.values}
+                : new ColumnVector[] {((ListColumnVector) lists).child};
+        copyFields(
+            parts,
+            vector.children.getFirst(),
+            (int) lists.offsets[index],
+            (int) lists.lengths[index]);
+        vector.endList();
+      }
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.millrace.format.reader;
 
-import dev.millrace.format.vector.InputColumns;
 import dev.millrace.format.filter.InputFilter;
 import dev.millrace.format.range.RangeSource;
 import dev.millrace.format.range.StorageFailures;
@@ -9,6 +8,7 @@ import dev.millrace.format.record.InputTally;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.format.record.TaskFailure;
 import dev.millrace.format.text.TextRows;
+import dev.millrace.format.vector.InputColumns;
 import dev.millrace.format.vector.Projection;
 import dev.millrace.format.vector.RowBatch;
 import dev.millrace.format.vector.SchemaException;

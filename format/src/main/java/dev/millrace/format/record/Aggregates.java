@@ -47,6 +47,8 @@ public record Aggregates(List<Column> columns) {
   }
 
   /**
+   * One total of a key.
+   *
    * @param isPresence whether it is 1 or 0, for whether any addend of the next column was present.
    *     An absent addend is 0 there, and a total in {@code Encoding.VALUE} is an Optional.
    */

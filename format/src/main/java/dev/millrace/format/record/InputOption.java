@@ -1,7 +1,7 @@
 package dev.millrace.format.record;
 
-import dev.millrace.table.pipeline.PipelineGraph;
 import dev.millrace.table.pipeline.InputPredicates;
+import dev.millrace.table.pipeline.PipelineGraph;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;

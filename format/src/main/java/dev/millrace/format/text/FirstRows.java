@@ -2,9 +2,9 @@ package dev.millrace.format.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.millrace.format.record.InputChunk;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.CsvParser;
+import dev.millrace.format.record.InputChunk;
 import dev.millrace.format.record.TextLayout.Quoting;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -98,7 +98,8 @@ public final class RecordFilter {
   }
 
   /**
-   * Returns why a line, after {@link InputChunk#skipNonText} and without its terminator, is no record.
+   * Returns why a line, after {@link InputChunk#skipNonText} and without its terminator, is no
+   * record.
    *
    * @throws TaskFailure at a later header that cannot be skipped
    */

@@ -1,6 +1,5 @@
 package dev.millrace.runtime.javajob;
 
-import dev.millrace.format.vector.InputColumns;
 import dev.millrace.api.GroupBy;
 import dev.millrace.api.JoinMapper;
 import dev.millrace.api.Lifecycle;
@@ -15,6 +14,7 @@ import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.record.Aggregates;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.format.record.StageSettings;
+import dev.millrace.format.vector.InputColumns;
 import dev.millrace.runtime.bytecode.RecordEqualsRewriter;
 import dev.millrace.runtime.codec.RecordFactoryGenerator;
 import dev.millrace.runtime.codec.TypeResolver;
@@ -103,7 +103,8 @@ public record JobClass(
       DataType type = getInputType(index == 1);
       if (type != null && new StageSettings(settings).readsFiles(index)) {
         settings =
-            InputColumns.withColumns(settings, index, RecordFactoryGenerator.describeField(type).children());
+            InputColumns.withColumns(
+                settings, index, RecordFactoryGenerator.describeField(type).children());
       }
     }
     if (KeyMethods.hasOwnMethod(keyType, RecordEqualsRewriter::declaresEquals)) {

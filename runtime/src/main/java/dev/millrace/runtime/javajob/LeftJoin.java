@@ -1,12 +1,12 @@
 package dev.millrace.runtime.javajob;
 
 import dev.millrace.format.record.ByteArrays;
-import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.RecordSink;
 import dev.millrace.format.record.ResultBlock;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.format.record.TaskContext;
+import dev.millrace.format.vector.InputSource;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package dev.millrace.runtime.javajob;
 
 import dev.millrace.format.record.Aggregates;
-import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.RecordSink;
 import dev.millrace.format.record.RowSink;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.format.record.TaskContext;
 import dev.millrace.format.record.TaskFailure;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.runtime.bytecode.StaticFields;
 import dev.millrace.runtime.program.JobParameters;
 import dev.millrace.runtime.program.JobProgram;

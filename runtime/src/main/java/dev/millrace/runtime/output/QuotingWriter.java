@@ -2,16 +2,15 @@ package dev.millrace.runtime.output;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.millrace.format.record.InputChunk;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.format.encoding.DataType;
 import dev.millrace.format.encoding.EncodedRow;
 import dev.millrace.format.encoding.RowWriter;
 import dev.millrace.format.encoding.TableSchema;
+import dev.millrace.format.record.InputChunk;
 import dev.millrace.format.record.RowSink;
 import dev.millrace.format.text.HeaderPattern;
 import dev.millrace.format.text.QuotedFields;
-import dev.millrace.format.text.RecordFilter;
 import dev.millrace.runtime.output.PartitionStore.Partition;
 import java.util.Arrays;
 import java.util.List;

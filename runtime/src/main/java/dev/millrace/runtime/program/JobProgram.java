@@ -1,11 +1,11 @@
 package dev.millrace.runtime.program;
 
 import dev.millrace.format.record.Aggregates;
-import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.RecordSink;
 import dev.millrace.format.record.RowSink;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.format.record.TaskContext;
+import dev.millrace.format.vector.InputSource;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
 

@@ -3,13 +3,13 @@ package dev.millrace.runtime.python;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.format.record.InputChunk;
-import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.format.record.Syntax;
 import dev.millrace.format.record.TaskContext;
 import dev.millrace.format.record.TextLayout;
 import dev.millrace.format.text.LineCursor;
 import dev.millrace.format.vector.Field;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.vector.Projection;
 import dev.millrace.format.vector.RowBatch;
 import dev.millrace.runtime.pipe.ByteBlock;

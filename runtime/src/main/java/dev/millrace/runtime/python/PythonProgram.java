@@ -1,9 +1,7 @@
 package dev.millrace.runtime.python;
 
-import dev.millrace.format.vector.InputColumns;
 import dev.millrace.format.record.Aggregates;
 import dev.millrace.format.record.DeclaredExceptions;
-import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.format.record.RecordSink;
 import dev.millrace.format.record.RowSink;
@@ -11,6 +9,8 @@ import dev.millrace.format.record.SortedRecords;
 import dev.millrace.format.record.TaskContext;
 import dev.millrace.format.record.TaskFailure;
 import dev.millrace.format.vector.Field;
+import dev.millrace.format.vector.InputColumns;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.runtime.output.OutputFormat;
 import dev.millrace.runtime.output.OutputOptions;
 import dev.millrace.runtime.pipe.ByteBlock;
@@ -104,7 +104,10 @@ public final class PythonProgram implements JobProgram {
   public static JobSettings addColumns(
       JobSettings settings, List<String> columns, boolean hasMapBatch) {
     String lines = String.join("\n", columns);
-    return InputColumns.withColumns(hasMapBatch ? settings.withValue(BATCH_COLUMNS, lines) : settings, 0, Field.parseFields(lines.replaceAll("(?m)^DECIMAL\\S*", "DECIMAL")));
+    return InputColumns.withColumns(
+        hasMapBatch ? settings.withValue(BATCH_COLUMNS, lines) : settings,
+        0,
+        Field.parseFields(lines.replaceAll("(?m)^DECIMAL\\S*", "DECIMAL")));
   }
 
   /** Returns {@code settings} for a job with the {@link PairColumn} lines {@code columns}. */

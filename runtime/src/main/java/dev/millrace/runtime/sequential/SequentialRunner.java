@@ -2,7 +2,6 @@ package dev.millrace.runtime.sequential;
 
 import dev.millrace.format.record.BadRecordSink;
 import dev.millrace.format.record.DeclaredExceptions;
-import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.InputTally;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.format.record.RangePartitioner;
@@ -14,6 +13,7 @@ import dev.millrace.format.record.RowSink;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.format.record.StageSettings;
 import dev.millrace.format.record.TaskContext;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.runtime.codec.TableSink;
 import dev.millrace.runtime.output.TaskOutput;
 import dev.millrace.runtime.program.FinishedTasks;

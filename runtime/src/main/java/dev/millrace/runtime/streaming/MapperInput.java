@@ -1,9 +1,9 @@
 package dev.millrace.runtime.streaming;
 
 import dev.millrace.format.record.InputChunk;
-import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.TaskContext;
 import dev.millrace.format.text.LineCursor;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.runtime.pipe.ByteBlock;
 import dev.millrace.runtime.pipe.PipeProtocol;
 import java.nio.charset.StandardCharsets;

@@ -3,12 +3,12 @@ package dev.millrace.runtime.streaming;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.format.record.InputChunk;
-import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.format.record.RecordSink;
 import dev.millrace.format.record.RowSink;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.format.record.TaskContext;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.runtime.pipe.CombinerOutput;
 import dev.millrace.runtime.pipe.CommandFiles;
 import dev.millrace.runtime.pipe.PipeProtocol;

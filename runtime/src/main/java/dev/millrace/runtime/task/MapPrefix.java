@@ -1,12 +1,12 @@
 package dev.millrace.runtime.task;
 
 import dev.millrace.format.record.InputChunk;
-import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.RecordSink;
 import dev.millrace.format.record.ResultBlock;
 import dev.millrace.format.record.RowSink;
 import dev.millrace.format.record.TaskFailure;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.vector.Projection;
 import dev.millrace.format.vector.RowBatch;
 import org.jspecify.annotations.Nullable;

@@ -1,13 +1,13 @@
 package dev.millrace.runtime.task;
 
 import dev.millrace.format.reader.SplitInput;
-import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.RecordSink;
 import dev.millrace.format.record.ResultSink;
 import dev.millrace.format.record.RowSink;
 import dev.millrace.format.record.TaskContext;
 import dev.millrace.format.record.TaskFailure;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.runtime.program.JobProgram;
 import dev.millrace.shuffle.merge.SpillSet;
 import dev.millrace.shuffle.scratch.ScratchSpace;

@@ -3,13 +3,13 @@ package dev.millrace.format.parquet;
 import static dev.millrace.format.parquet.ParquetFixture.STORAGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.format.vector.InputColumns;
 import dev.millrace.format.reader.SplitInput;
 import dev.millrace.format.record.InputOption;
 import dev.millrace.format.record.InputTally;
 import dev.millrace.format.record.JobSettings;
 import dev.millrace.format.vector.BatchColumn;
 import dev.millrace.format.vector.Field;
+import dev.millrace.format.vector.InputColumns;
 import dev.millrace.format.vector.Projection;
 import dev.millrace.format.vector.RowBatch;
 import dev.millrace.storage.InputFile;

@@ -3,12 +3,12 @@ package dev.millrace.runtime.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.format.record.InputChunk;
-import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.RecordSink;
 import dev.millrace.format.record.RowSink;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.format.record.TaskContext;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.runtime.task.ScriptedProgram.Emitted;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.StoragePath;

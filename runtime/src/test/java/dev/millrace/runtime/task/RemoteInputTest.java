@@ -3,11 +3,11 @@ package dev.millrace.runtime.task;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.RecordSink;
 import dev.millrace.format.record.RowSink;
 import dev.millrace.format.record.TaskContext;
 import dev.millrace.format.record.TaskFailure;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.storage.FileSystem;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.PinnedFile;

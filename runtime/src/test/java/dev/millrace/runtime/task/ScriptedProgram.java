@@ -1,12 +1,12 @@
 package dev.millrace.runtime.task;
 
 import dev.millrace.format.record.Aggregates;
-import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.RecordSink;
 import dev.millrace.format.record.RowSink;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.format.record.TaskContext;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.runtime.program.JobProgram;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

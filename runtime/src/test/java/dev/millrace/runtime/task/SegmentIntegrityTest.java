@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.millrace.format.record.Aggregates;
-import dev.millrace.format.vector.InputSource;
 import dev.millrace.format.record.RecordSink;
 import dev.millrace.format.record.TaskContext;
 import dev.millrace.format.record.TaskFailure.Kind;
+import dev.millrace.format.vector.InputSource;
 import dev.millrace.runtime.task.ScriptedProgram.Emitted;
 import dev.millrace.runtime.task.TaskFixture.MapOutput;
 import dev.millrace.runtime.task.TaskResult.MapSummary;

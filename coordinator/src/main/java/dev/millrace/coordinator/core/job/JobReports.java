@@ -11,9 +11,9 @@ import dev.millrace.protocol.message.ReduceResult;
 import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.table.WinnerFile;
 import dev.millrace.table.layout.StagingLayout;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the per-file parts of a job's report. */
