@@ -16,17 +16,20 @@ The lines were 12,080 imports, 13,936 blank lines, 12,006 comment lines and 93,6
 | Fields of `*.proto` without a reader or a writer | None that is dead: two are read from old logs |
 | Interfaces with one implementation | 34. Each is a part of the API, a port of a state machine that its simulation replaces, or keeps a package or a class out of a cycle |
 | Code for old releases | About 20 places. Nearly all read stored data |
-| Reading about 33,000 lines | About 1 removable line in 100 |
+| Reading about 38,000 lines | At most 1 removable line in 100 |
 
-The reading covered `core.job`, `core.graph`, `core.status`, most of `coordinator.server`, `table.commit`, `table.directory`, `table.predicate`, `format.filter`,
-half of `format.text`, `runtime.bytecode`, `runtime.javajob`, `runtime.output`, `runtime.sequential` and most of `cli`. Of `storage.hdfs`, `worker`, `shuffle`,
-`table.listing` and `coordinator.http`, only the mechanical searches saw the code.
+The reading covered `core.job`, `core.graph`, `core.status`, `coordinator.http`, `api.internal`, `table.commit`, `table.directory`,
+`table.listing`, `table.predicate`, `format.filter`, `runtime.bytecode`, `runtime.javajob`, `runtime.output`, `runtime.sequential`, most of
+`coordinator.server` and `cli`, and parts of `format.text` and `storage.hdfs`. Only the mechanical searches saw the rest.
 
 ## Removed
+
+These changes and those under "Cycles of classes" removed 312 lines net.
 
 - The scaffolding that the two call optimizers, the two compiler listeners, the two partitioned writers and six `ClassValue`s each had.
 - Second copies of the commit's helpers: the normal form of a column's name, the nearest existing ancestor, the test for a path that another user hides, and SHA-256.
 - The fields and constructors of 24 classes that only held their arguments, which are records now.
+- The second enum of kinds. `Field` uses `DataType.Kind`, and remains as the projection of a column, with its nullability. This saved no lines.
 - Serial version IDs of exceptions that are never serialized.
 
 ## Suspected, and kept
