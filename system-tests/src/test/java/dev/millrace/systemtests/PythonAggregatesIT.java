@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Order(1)
 class PythonAggregatesIT {
   /** As a script, it writes seeded events to its argument and prints the expected rows. */
+  @SuppressWarnings("InlineFormatString") // The program is too long for the test method.
   private static final String JOB =
       """
       import decimal, json, random, sys

@@ -25,7 +25,8 @@ final class ForkServer implements AutoCloseable {
       TaskContext context, CommandRunner runner, List<String> command) {
     if (!isUnsupported && (process == null || !process.isAlive())) {
       try {
-        Process server = process = runner.startHelperProcess(command);
+        Process server = runner.startHelperProcess(command);
+        process = server;
         while (server.isAlive() && server.getInputStream().available() == 0) {
           context.checkCancelled();
           LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2));

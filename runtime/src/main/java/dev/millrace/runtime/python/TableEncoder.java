@@ -172,7 +172,10 @@ final class TableEncoder {
         }
         case DOUBLE -> data.appendLong(Double.doubleToRawLongBits(column.getDouble(row)));
         case BOOLEAN -> data.appendLong(column.getBoolean(row) ? 1 : 0);
-        case DATE -> data.appendLong(Math.toIntExact(column.getDate(row).toEpochDay()));
+        case DATE -> {
+          int epochDay = Math.toIntExact(column.getDate(row).toEpochDay());
+          data.appendLong(epochDay);
+        }
         case DECIMAL -> addDecimal(column, column.getDecimal(row));
         case INSTANT -> {
           Instant time = column.getInstant(row);
