@@ -16,4 +16,4 @@ The content is the log's `JobEnded`, which must stay readable anyway, in gzip fo
 Each side is read with its stored types and compared as canonical text, so `1.50` in CSV equals the decimal 1.5 in Parquet, while the code `007` never equals `7`.
 
 On 4 slots of a busy machine, the job that compares two rollups of 1.95 million rows took 7.1 and 7.5 s, and its totals equalled DuckDB's. Its join has one reducer, because the count follows the
-size of the compressed input; `diff` has no `--reducers` yet. On 4 rows, `--sequential` takes 1 to 2 s.
+size of the compressed input, unless `--reducers` is given. On 4 rows, `--sequential` takes 1 to 2 s.

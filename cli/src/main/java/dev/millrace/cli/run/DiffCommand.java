@@ -10,6 +10,7 @@ import dev.millrace.cli.submit.SubmitOptions;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.Formats;
+import dev.millrace.cli.support.OptionChecks;
 import dev.millrace.cli.support.TemporaryDirectory;
 import dev.millrace.format.record.TaskFailure;
 import dev.millrace.protocol.message.JobRequest;
@@ -72,6 +73,9 @@ public final class DiffCommand implements Callable<Integer> {
 
   @Option(names = "--where", paramLabel = "PREDICATE", description = "Compare only these rows.")
   private @Nullable String predicate;
+
+  @Option(names = "--reducers", paramLabel = "R", description = "Default: from the input size.")
+  private @Nullable Integer reducerCount;
 
   @Option(
       names = "--output",
@@ -136,7 +140,8 @@ public final class DiffCommand implements Callable<Integer> {
             .defineJob(data, workDirectory);
     Map<String, String> settings = new TreeMap<>(job.program().settings());
     settings.putAll(request.getProgram().getSettingsMap());
-    return job.withSettings(settings);
+    OptionChecks.requireAtLeast("--reducers", reducerCount, 1);
+    return job.withPartitioning(settings, reducerCount);
   }
 
   /** Prints one header, and the first lines of the files in {@code directory}. */

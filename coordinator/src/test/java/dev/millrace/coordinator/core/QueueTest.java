@@ -47,6 +47,7 @@ class QueueTest {
     ModelJob other = submitJob("other", "default", 0, 10);
     cluster.runFor(10_000);
     assertThat(List.of(low, other)).map(this::countRunningMaps).containsExactly(5, 10);
+    assertThat(cluster.getStatus(low).summary().waitingFor()).contains("queue research");
 
     ModelJob high = submitJob("high", "research", 8, 100);
     cluster.runFor(1_000);

@@ -229,6 +229,12 @@ final class JobQueue implements GraphListener {
     return entries.get(job);
   }
 
+  /** Returns whether the job has a task that its queue's maximum keeps from starting. */
+  boolean isQueueFull(Job job) {
+    Entry entry = entries.get(job);
+    return entry != null && entry.isRunnable() && entry.isAtMaximum();
+  }
+
   QueueLoad getQueueLoad(String name) {
     return queueLoads.computeIfAbsent(name, _ -> new QueueLoad(name, queues, cluster));
   }

@@ -130,7 +130,8 @@ public final class Scheduler {
             graph,
             fetchFailures,
             ends,
-            () -> queue.streamHolders().map(JobQueue.Entry::job));
+            () -> queue.streamHolders().map(JobQueue.Entry::job),
+            queue::isQueueFull);
     graph.addListener(catalog);
     graph.addListener(queue);
     graph.addListener(times);

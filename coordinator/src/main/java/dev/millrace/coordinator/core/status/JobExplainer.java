@@ -9,6 +9,7 @@ import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.recovery.FetchFailurePolicy;
 import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.state.QueueTable;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.TaskCounts;
@@ -17,6 +18,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +30,8 @@ public record JobExplainer(
     TaskGraph graph,
     FetchFailurePolicy fetchFailures,
     EndEstimator ends,
-    Supplier<Stream<Job>> slotHolders) {
+    Supplier<Stream<Job>> slotHolders,
+    Predicate<Job> isQueueFull) {
   /** The maps' part of the progress figure of a job that has reducers. */
   private static final double MAP_PROGRESS_WEIGHT = 0.7;
 
@@ -41,7 +44,7 @@ public record JobExplainer(
         countTasks(job.getMaps()),
         countTasks(job.getReduces()),
         progress,
-        isBlocked(job) ? null : ends.estimateEnd(job),
+        isBlocked(job) || isQueueFull.test(job) ? null : ends.estimateEnd(job),
         isStalled(job),
         explainWait(job),
         job.getTally().toView(),
@@ -118,6 +121,11 @@ public record JobExplainer(
     }
     if (job.excludesAllWorkers(cluster)) {
       return "a worker that has the job's file: paths and its user's account";
+    }
+    if (isQueueFull.test(job)) {
+      return "a slot of its queue "
+          + QueueTable.getQueueName(job.getLedger().getRequest())
+          + ", which holds its maximum";
     }
     Stage runnable = job.findRunnableStage();
     Task retried = findTaskAwaitingOtherWorker(job, runnable);

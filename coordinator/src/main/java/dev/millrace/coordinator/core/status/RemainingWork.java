@@ -13,6 +13,7 @@ import dev.millrace.protocol.log.JobTimes;
 import dev.millrace.protocol.log.JobTotals;
 import dev.millrace.protocol.log.PipelinePlan;
 import dev.millrace.protocol.log.StepTimes;
+import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.VerifyMode;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -252,7 +253,12 @@ final class RemainingWork {
       return expectedMillis;
     }
     double stalledMillis = (double) meter.getStalledMillis(nowMillis);
-    if (stalledMillis > Math.max(MIN_STALL_MILLIS, 2 * expectedMillis)) {
+    // Extrapolating from one slow key would inflate expectedMillis as fast as the stall grows.
+    boolean isAtSlowKey =
+        meter.getPhase() == AttemptPhase.REDUCING
+            && !meter.isWaitingForInput()
+            && stalledMillis > TimeRecorder.MIN_STALL_MILLIS;
+    if (isAtSlowKey || stalledMillis > Math.max(MIN_STALL_MILLIS, 2 * expectedMillis)) {
       hasHungAttempt |= attempt.getStage().getPending().isEmpty();
       return stalledMillis;
     }

@@ -40,7 +40,7 @@ public final class TimeRecorder implements GraphListener {
 
   private static final int MAX_LISTED_WORKERS = 10;
   private static final long MIN_PAUSE_MILLIS = 2_000;
-  private static final long MIN_STALL_MILLIS = 5_000;
+  static final long MIN_STALL_MILLIS = 5_000;
 
   private static final class Account {
     private final JobTimes.Builder times;
