@@ -57,6 +57,7 @@ final class JavaProgram implements JobProgram {
       LeftJoin.filterRightRecords(
           context, keyFilter, sink -> mapSplit(context, input, sink), output);
     } else {
+      keyFilter = KeyFilter.loadFilter(context); // Before a right map's compilation gate closes.
       LeftJoin.copyLeftRecords(context, input, output);
     }
   }

@@ -1,6 +1,7 @@
 package dev.millrace.worker.executor;
 
 import com.google.protobuf.ByteString;
+import dev.millrace.format.record.StageSettings;
 import dev.millrace.format.record.TaskFailure;
 import dev.millrace.protocol.AttemptNames;
 import dev.millrace.protocol.message.AttemptId;
@@ -350,9 +351,11 @@ final class TaskThread {
             : Runnable::run;
     Supplier<PendingResult> task =
         () -> group.computeResult(program, resources, connections, reduceGate);
+    boolean isRightSource =
+        new StageSettings(group.job.settings).isRightSource(member.getId().getTaskIndex());
     PendingResult result =
         isShared && member.getId().getKind() == TaskKind.MAP
-            ? context.compilationGate.runTask(group.job.codeKey, task)
+            ? context.compilationGate.runTask(List.of(group.job.codeKey, isRightSource), task)
             : task.get();
     outcome.setResult(
         AttemptResult.newBuilder()
