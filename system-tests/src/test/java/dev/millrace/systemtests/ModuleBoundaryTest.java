@@ -170,7 +170,7 @@ class ModuleBoundaryTest {
         .should()
         .accessTargetWhere(
             describe(
-                "it is in storage or table, and neither in a pure class nor the pure formatPartName, lacksSchema, getStagePrefix, buildTaskSettings or isAttachedPerNode",
+                "it is in storage or table, and neither in a pure class nor the pure formatPartName, lacksSchema, getStagePrefix, buildTaskSettings, fitToSlots or isAttachedPerNode",
                 access ->
                     access
                             .getTargetOwner()
@@ -185,7 +185,7 @@ class ModuleBoundaryTest {
                         && !access
                             .getName()
                             .matches(
-                                "formatPartName|lacksSchema|getStagePrefix|buildTaskSettings|isAttachedPerNode")))
+                                "formatPartName|lacksSchema|getStagePrefix|buildTaskSettings|fitToSlots|isAttachedPerNode")))
         .check(CLASSES);
   }
 

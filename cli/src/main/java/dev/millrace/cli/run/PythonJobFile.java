@@ -1,6 +1,7 @@
 package dev.millrace.cli.run;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
@@ -10,6 +11,7 @@ import dev.millrace.runtime.python.PythonProgram;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** The settings that a valid Python job declares, and whether it has reduce or aggregates. */
 record PythonJobFile(JobSettings settings, boolean hasReducePhase) {
@@ -22,12 +24,15 @@ record PythonJobFile(JobSettings settings, boolean hasReducePhase) {
     String script = CommandRunner.readScript(PythonJobFile.class, "inspect_job.py");
     try {
       Process process =
-          new ProcessBuilder(interpreter, "-IS", "-c", script, file.toString())
-              .redirectErrorStream(true)
-              .start();
+          new ProcessBuilder(interpreter, "-IS", "-c", script, file.toString()).start();
+      // A wrapper or a warning may write to stderr, which must not become part of a line of stdout.
+      var errorOutput =
+          CompletableFuture.supplyAsync(
+              () -> process.errorReader(UTF_8).lines().collect(joining("\n")),
+              Thread::startVirtualThread);
       String output = new String(process.getInputStream().readAllBytes(), UTF_8);
       if (process.onExit().join().exitValue() != 0) {
-        throw new CommandException(ExitCode.USAGE, output.strip());
+        throw new CommandException(ExitCode.USAGE, (output + errorOutput.join()).strip());
       }
       List<String> names = output.lines().toList();
       List<String> pairColumns = selectLines(names, "PAIR_COLUMNS ");
