@@ -15,6 +15,7 @@
 | [`OutputCommitter`](decisions/output-committer.md) | A stateless committer has one method for each step, and the coordinator keeps the sequence |
 | [Committing to Iceberg](decisions/iceberg-commit.md) | One conditional request for each try, a decision file before any, and a table property for the job ID |
 | [S3 input](decisions/s3-input.md) | Prefixes go through the directory walk, objects are pinned by ETag, late requests are duplicated, and the leader obtains each user's key |
+| [The bill on S3](decisions/bill-on-s3.md) | It takes about as long as Spark with Comet. S3 is a small part of that, and completions of uploads stay unhedged |
 | [The Helm chart](decisions/kubernetes-chart.md) | A headless Service, one Deployment for each pool of workers, and the secret on stdin. No pod has run |
 | [`LogStore`](decisions/log-store.md) | A store holds opaque batches and does the fencing, and the coordinator keeps the protocol |
 | [The coordinator's state machine](decisions/coordinator-state-machine.md) | The core defers replies until the log is durable, and a snapshot consists of ordinary log records |

@@ -18,7 +18,7 @@
 
 ## Measurements
 
-`bench/s3/measure.py`: the rollup of 25 million events, 836 MiB of Parquet in 24 files, on one worker with 4 cores. SeaweedFS and the proxy ran on other cores, under a load of 30 to 70. Faults are 30 ms on each request, 1% delayed by 2 s and
+A script that [the full benchmark](bill-on-s3.md) has replaced ran the rollup of 25 million events, 836 MiB of Parquet in 24 files, on one worker with 4 cores. SeaweedFS and the proxy ran on other cores, under a load of 30 to 70. Faults are 30 ms on each request, 1% delayed by 2 s and
 1% throttled. All runs wrote the same bytes. Each value is one run, and the time is the job's own.
 
 | Input | Second job: time | Worker's CPU s | First job: time | Worker's CPU s | Coordinator's CPU s |

@@ -151,7 +151,7 @@ Some have a judgment from reading the code, which is no test. A few were seen on
 - A flapping output mount failed a pipeline's restart once.
 - A benchmark once stalled before its first job.
 - By reading: the deadline of `drain --within` is not logged, so a worker that misses it while the leader fails too is drained but stays.
-- By reading: S3 buffers are not charged to `--task-memory`; a table keeps a `millrace.job.ID` property for every job; an isolated user can make the coordinator contact any REST URL.
+- By reading: a table keeps a `millrace.job.ID` property for every job; an isolated user can make the coordinator contact any REST URL.
 
 **Configurations**
 
