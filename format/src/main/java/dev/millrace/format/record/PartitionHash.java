@@ -12,6 +12,11 @@ public final class PartitionHash {
 
   private PartitionHash() {}
 
+  /** Returns the other 32 bits of that hash, which say nothing about the key's partition. */
+  public static int hashKey(byte[] key, int offset, int length) {
+    return (int) HASHER.hashBytesToLong(key, offset, length);
+  }
+
   public static int getPartition(byte[] key, int offset, int length, int partitionCount) {
     int hash = (int) (HASHER.hashBytesToLong(key, offset, length) >>> 32);
     return Integer.remainderUnsigned(hash, partitionCount);

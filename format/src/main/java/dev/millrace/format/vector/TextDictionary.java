@@ -142,7 +142,7 @@ public final class TextDictionary {
         return false;
       }
       slots[slot] =
-          (long) hash << Integer.SIZE
+          ((long) hash << Integer.SIZE)
               | (packRange(ByteRange.getStart(ranges[index]), ByteRange.getEnd(ranges[index])) + 1);
     }
     return true;
@@ -157,7 +157,7 @@ public final class TextDictionary {
       long range = ranges[start + index];
       int hash = Bytes.computeHash(source, ByteRange.getStart(range), ByteRange.getEnd(range));
       // The low bits of that hash ignore the last bytes of a word.
-      hashes[index] = (int) (hash * 0x9E3779B97F4A7C15L >>> Integer.SIZE);
+      hashes[index] = (int) ((hash * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
     }
     long sum = 0;
     for (int index = 0; index < count; index++) {

@@ -3,6 +3,7 @@ package dev.millrace.shuffle.sort;
 import static dev.millrace.format.record.Loops.hoistNullCheck;
 
 import dev.millrace.format.record.Aggregates;
+import dev.millrace.format.record.PartitionHash;
 import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.format.record.WordBatch;
@@ -180,7 +181,7 @@ final class AggregateBuffer implements SortBuffer {
       int length = batch.getKeyLength(start + index);
       if (length >= KeyWords.getLongKeyBytes(table.wordCount)) {
         keys.hashes[index] =
-            KeyWords.hashKey(batch.getBytes(), batch.getKeyOffset(start + index), length);
+            PartitionHash.hashKey(batch.getBytes(), batch.getKeyOffset(start + index), length);
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.millrace.shuffle.sort;
 
 import dev.millrace.format.record.ByteArrays;
+import dev.millrace.format.record.PartitionHash;
 import dev.millrace.format.record.RecordBatch;
 import dev.millrace.format.record.SortedRecords;
 import dev.millrace.shuffle.memory.TaskMemory;
@@ -54,7 +55,7 @@ final class AppendBuffer implements SortBuffer {
         IntStream.range(0, count)
             .map(
                 index ->
-                    KeyWords.hashKey(
+                    PartitionHash.hashKey(
                         batch.getBytes(), batch.getKeyOffset(index), batch.getKeyLength(index)));
     return count >= MIN_SAMPLED_KEY_COUNT && hashes.distinct().count() >= count - count / 16;
   }

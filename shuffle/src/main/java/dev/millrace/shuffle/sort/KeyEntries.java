@@ -94,36 +94,12 @@ final class KeyEntries {
         : length - otherLength;
   }
 
-  /** Returns whether the entry at {@code address} has the given padded key. */
+  /** Returns whether the entry at {@code address} has the given key. */
   boolean hasKey(int address, byte[] key, int offset, int length) {
     byte[] page = arena.getPage(address);
     int start = PageArena.getOffset(address) + KEY_OFFSET;
-    if (getSortKeyLength(page, PageArena.getOffset(address)) != PARTITION_BYTES + length) {
-      return false;
-    }
-    if (length > ByteArrays.MAX_MASKED_BYTES) {
-      return Arrays.equals(page, start, start + length, key, offset, offset + length);
-    }
-    if (length <= 2 * Long.BYTES) {
-      return (xorMaskedWords(page, start, key, offset, length, 0)
-              | xorMaskedWords(page, start, key, offset, length, 1))
-          == 0;
-    }
-    int lastPair = length - 2 * Long.BYTES;
-    return (xorPairs(page, start, key, offset)
-            | xorPairs(page, start + lastPair, key, offset + lastPair))
-        == 0;
-  }
-
-  private static long xorPairs(byte[] page, int start, byte[] key, int offset) {
-    return (ByteArrays.getLong(page, start) ^ ByteArrays.getLong(key, offset))
-        | (ByteArrays.getLong(page, start + 8) ^ ByteArrays.getLong(key, offset + 8));
-  }
-
-  private static long xorMaskedWords(
-      byte[] page, int start, byte[] key, int offset, int length, int wordIndex) {
-    return ByteArrays.getMaskedWord(page, start, length, wordIndex)
-        ^ ByteArrays.getMaskedWord(key, offset, length, wordIndex);
+    int end = start + getSortKeyLength(page, PageArena.getOffset(address)) - PARTITION_BYTES;
+    return Arrays.equals(page, start, end, key, offset, offset + length);
   }
 
   /** Loads at most {@link #MAX_PREFETCH_COUNT} entries into the cache. Sign bits are ignored. */

@@ -101,31 +101,6 @@ final class KeyWords {
     }
   }
 
-  /** Hashes a padded key. The function is unrelated to the one that chooses partitions. */
-  static int hashKey(byte[] key, int offset, int length) {
-    long hash = length * 0xC2B2AE3D27D4EB4FL;
-    if (length <= 16) {
-      hash ^= mixWords(ByteArrays.getMaskedWord(key, offset, length, 0), hash);
-      return (int) mixWords(ByteArrays.getMaskedWord(key, offset, length, 1), hash);
-    }
-    int lastPair = offset + length - 16;
-    hash = mixPair(key, offset, hash);
-    for (int position = offset + 16; position < lastPair; position += 16) {
-      hash = mixPair(key, position, hash);
-    }
-    return (int) mixPair(key, lastPair, hash);
-  }
-
-  private static long mixPair(byte[] key, int offset, long hash) {
-    return mixWords(ByteArrays.getLong(key, offset), ByteArrays.getLong(key, offset + 8) ^ hash);
-  }
-
-  private static long mixWords(long first, long second) {
-    long left = first ^ 0x9E3779B97F4A7C15L;
-    long right = second ^ 0xD6E8FEB86659FD93L;
-    return Math.multiplyHigh(left, right) ^ (left * right);
-  }
-
   private static void loadColumn(byte[] bytes, long[] ranges, int count, long[] column, int depth) {
     hoistNullCheck(bytes);
     hoistNullCheck(ranges);

@@ -72,7 +72,7 @@ class AggregateBufferTest {
     for (long number = 0; keyCount < 1000; number++) {
       ByteArrays.setLong(key, 0, number);
       if (PartitionHash.getPartition(key, 0, Long.BYTES, 8192) == 0) {
-        slotIndexes.add(KeyWords.hashKey(key, 0, Long.BYTES) & 8191);
+        slotIndexes.add(PartitionHash.hashKey(key, 0, Long.BYTES) & 8191);
         keyCount++;
       }
     }
