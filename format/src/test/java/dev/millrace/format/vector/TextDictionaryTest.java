@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TextDictionaryTest {
+  @SuppressWarnings("ArrayRecordComponent") // Pages are never compared.
   private record Page(byte[] bytes, long[] ranges) {
     static Page of(List<String> texts) {
       var bytes = new ByteArrayOutputStream();

@@ -119,6 +119,7 @@ public final class PackedRecords extends WordBatch {
     return word >>> DATE_BITS == 0 ? word : NO_WORD;
   }
 
+  @SuppressWarnings("IfChainToSwitch") // The JIT compiler folds comparisons with a constant enum.
   int encodePart(
       int partIndex,
       Kind kind,
