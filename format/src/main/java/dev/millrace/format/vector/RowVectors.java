@@ -2,10 +2,12 @@ package dev.millrace.format.vector;
 
 import static dev.millrace.format.record.Loops.hoistNullCheck;
 
+import dev.millrace.api.Text;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.format.encoding.DataType;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,7 @@ public final class RowVectors {
   private final boolean[] nulls;
 
   // By column.
+  private final BatchColumn[] sources;
   private final int[] parameters;
 
   private final @Nullable TextDictionary[] dictionaries;
@@ -54,6 +57,7 @@ public final class RowVectors {
     int columnCount = Math.min(MAX_COLUMN_COUNT, countColumns(fields));
     words = new long[columnCount * COLUMN_STRIDE];
     nulls = new boolean[words.length];
+    sources = new BatchColumn[columnCount];
     parameters = new int[columnCount];
 
     dictionaries = new TextDictionary[columnCount];
@@ -125,28 +129,42 @@ public final class RowVectors {
     return dictionaryBytes[column];
   }
 
-  public @Nullable String findEntryString(int column, int row) {
+  /**
+   * Converts each entry once. That is too rare for the profile of a job's own code, which would be
+   * compiled again at the next dictionary if it had the branch.
+   */
+  public String getString(int column, int row) {
+    String string = findEntryString(column, row);
+    return string != null ? string : (String) convertEntry(column, row, null);
+  }
+
+  public Object getConstant(int column, int row, Map<Text, Object> constantsByName) {
+    @Nullable Object[] constants = entryObjects[column];
+    int index = getEntryIndex(column, row);
+    Object constant = index < constants.length ? constants[index] : null;
+    return constant != null ? constant : convertEntry(column, row, constantsByName);
+  }
+
+  private @Nullable String findEntryString(int column, int row) {
     @Nullable String[] strings = getEntryStrings(column);
     int index = getEntryIndex(column, row);
     return index < strings.length ? strings[index] : null;
   }
 
-  public @Nullable Object findEntryConstant(int column, int row) {
-    @Nullable Object[] constants = entryObjects[column];
-    int index = getEntryIndex(column, row);
-    return index < constants.length ? constants[index] : null;
-  }
-
-  /** Stores the string or the enum constant of the dictionary's entry in {@code row}. */
-  public void putEntryObject(int column, int row, Object object) {
+  private Object convertEntry(int column, int row, @Nullable Map<Text, Object> constantsByName) {
+    Object object =
+        constantsByName == null
+            ? sources[column].getString(row)
+            : RecordFactory.findConstant(sources[column], row, constantsByName);
     int byteCount = dictionaryBytes[column].length;
     if (byteCount <= MAX_CONVERTED_BYTES) {
       if (entryObjects[column].length == 0) {
         int length = 1 + (int) (ByteRange.of(byteCount, 0) >>> parameters[column]);
-        entryObjects[column] = object instanceof String ? new String[length] : new Object[length];
+        entryObjects[column] = constantsByName == null ? new String[length] : new Object[length];
       }
       entryObjects[column][getEntryIndex(column, row)] = object;
     }
+    return object;
   }
 
   private int getEntryIndex(int column, int row) {
@@ -187,6 +205,7 @@ public final class RowVectors {
     }
     int offset = column * COLUMN_STRIDE;
     boundMask |= 1L << column;
+    sources[column] = source;
     System.arraycopy(vector.words, 0, words, offset, rowCount);
     if (vector.nulls != null) {
       System.arraycopy(vector.nulls, 0, nulls, offset, rowCount);

@@ -17,6 +17,7 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
+import java.lang.constant.DynamicConstantDesc;
 import java.lang.invoke.MethodHandle;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -170,11 +171,7 @@ public final class RecordFactoryGenerator extends ClassGenerator {
       invokeStatic(code.ifeq(isPresent), Optional.class, "empty", Optional.class);
       code.goto_(end).labelBinding(isPresent);
     }
-    switch (element.kind()) {
-      case STRING -> convertEntryOnce(code, element, column, "findEntryString", String.class);
-      case ENUM -> convertEntryOnce(code, element, column, "findEntryConstant", Object.class);
-      default -> readValue(code, element, column);
-    }
+    readValue(code, element, column);
     if (isOptional) {
       invokeStatic(code, Optional.class, "of", Optional.class, Object.class);
     }
@@ -208,7 +205,12 @@ public final class RecordFactoryGenerator extends ClassGenerator {
     }
     switch (type.kind()) {
       case TEXT -> readText(code, column);
-      case STRING -> invokeGetter(code, column, "getString", String.class);
+      case STRING ->
+          selectSource(
+              code,
+              BOUND_MASK,
+              () -> invokeVectors(code, "getString", String.class),
+              () -> invokeGetter(code, column, "getString", String.class));
       case BYTES -> invokeGetter(code, column, "getBytes", byte[].class);
       case FLOAT -> invokeGetter(code, column, "getFloat", float.class);
       case INT -> read.accept("getInt", code::l2i);
@@ -293,58 +295,35 @@ public final class RecordFactoryGenerator extends ClassGenerator {
         code, TextAccess.class, "wrapBytes", Text.class, byte[].class, int.class, int.class);
   }
 
-  /** Pushes the object of a dictionary's entry, which the getter creates on its first use. */
-  private void convertEntryOnce(
-      CodeBuilder code, DataType type, Runnable column, String finder, Class<?> result) {
-    Label end = code.newLabel();
-    selectSource(
-        code,
-        BOUND_MASK,
-        () -> {
-          invokeVectors(code, finder, result);
-          code.dup().ifnonnull(end).pop();
-        },
-        () -> {});
-    readValue(code, type, column);
-    selectSource(
-        code,
-        BOUND_MASK,
-        () -> {
-          int objectSlot = code.allocateLocal(TypeKind.REFERENCE);
-          code.dup()
-              .astore(objectSlot)
-              .aload(VECTORS_SLOT)
-              .loadConstant(columnNumber)
-              .iload(ROW_SLOT)
-              .aload(objectSlot);
-          invokeVirtual(
-              code,
-              RowVectors.class,
-              "putEntryObject",
-              void.class,
-              int.class,
-              int.class,
-              Object.class);
-        },
-        () -> {});
-    code.labelBinding(end);
-  }
-
   private void readConstant(CodeBuilder code, DataType type, Runnable column) {
     Map<Text, Object> constantsByName = new LinkedHashMap<>();
     for (Object constant : type.javaClass().getEnumConstants()) {
       constantsByName.put(Text.of(((Enum<?>) constant).name()), constant);
     }
-    column.run();
-    loadConstant(code.iload(ROW_SLOT), constantsByName, Map.class);
-    invokeStatic(
+    DynamicConstantDesc<?> constants = addConstant(constantsByName, Map.class);
+    selectSource(
         code,
-        RecordFactory.class,
-        "findConstant",
-        Object.class,
-        BatchColumn.class,
-        int.class,
-        Map.class);
+        BOUND_MASK,
+        () ->
+            invokeVirtual(
+                code.aload(VECTORS_SLOT).loadConstant(columnNumber).iload(ROW_SLOT).ldc(constants),
+                RowVectors.class,
+                "getConstant",
+                Object.class,
+                int.class,
+                int.class,
+                Map.class),
+        () -> {
+          column.run();
+          invokeStatic(
+              code.iload(ROW_SLOT).ldc(constants),
+              RecordFactory.class,
+              "findConstant",
+              Object.class,
+              BatchColumn.class,
+              int.class,
+              Map.class);
+        });
   }
 
   /** A list's elements have rows of their own, so their columns are never bound. */

@@ -105,7 +105,7 @@ public final class DataPathJitOptions {
           "dev.millrace.shuffle.aggregate.ValueAggregator::addValue",
           "dev.millrace.format.parquet.LeafReader::fitsBits",
           "dev.millrace.format.vector.RowVectors::p*",
-          "dev.millrace.format.vector.BatchColumn::getString",
+          "dev.millrace.format.vector.RowVectors::convertEntry",
           "dev.millrace.runtime.codec.PackedRecords::prefetch*",
           "dev.millrace.runtime.codec.PackedRecords::tryAdopt*",
           "dev.millrace.runtime.codec.GeneratedPacker*::encodeKey",

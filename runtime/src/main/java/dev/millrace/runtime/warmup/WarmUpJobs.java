@@ -13,6 +13,7 @@ import dev.millrace.api.Sum;
 import dev.millrace.api.Text;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -28,13 +29,20 @@ final class WarmUpJobs {
 
   record Row(Text id, Instant time, String label, Optional<Long> count, BigDecimal amount) {}
 
+  record WideRow(
+      Text id, Optional<String> code, LocalDate date, Optional<Long> count, BigDecimal amount) {}
+
+  record WideKey(Text id, Optional<String> code, LocalDate date) {}
+
   /** Other writers store all columns as nullable. */
   record StoredRow(
       Optional<Text> id,
       Optional<Instant> time,
       String label,
       Optional<Long> count,
-      @Decimal(precision = 18, scale = 2) BigDecimal amount) {}
+      @Decimal(precision = 18, scale = 2) BigDecimal amount,
+      Optional<String> code,
+      LocalDate date) {}
 
   record Key(Text id, Instant time) {}
 
@@ -64,15 +72,17 @@ final class WarmUpJobs {
   }
 
   static final class FoldStatistics
-      implements Mapper<Row, Text, Statistics>, Reducer<Text, Statistics> {
+      implements Mapper<WideRow, WideKey, Statistics>, Reducer<WideKey, Statistics> {
     @Override
-    public void map(Row row, Emitter<Text, Statistics> output) {
+    public void map(WideRow row, Emitter<WideKey, Statistics> output) {
       long count = row.count().orElse(-1L);
-      output.emit(row.id(), new Statistics(1, count, count, row.amount(), row.amount()));
+      output.emit(
+          new WideKey(row.id(), row.code(), row.date()),
+          new Statistics(1, count, count, row.amount(), row.amount()));
     }
 
     @Override
-    public void reduce(Text id, Iterable<Statistics> values, Output output) {
+    public void reduce(WideKey key, Iterable<Statistics> values, Output output) {
       for (Statistics statistics : values) {
         output.write(statistics.rowCount(), statistics);
       }
@@ -120,7 +130,7 @@ final class WarmUpJobs {
 
   static String generateCsv(int seed, int rowCount) {
     var random = new SplittableRandom(seed);
-    var csv = new StringBuilder("id,time,label,count,amount\n");
+    var csv = new StringBuilder("id,time,label,count,amount,code,date\n");
     for (int index = 0; index < rowCount; index++) {
       int id = drawSkewed(random, 18);
       csv.repeat('i', id % 7 == 0 ? id % 40 : 0).append(id * 7919L).append(',');
@@ -130,7 +140,9 @@ final class WarmUpJobs {
       if (seed % 2 == 0 || index % 100 != 0) {
         csv.append(drawSkewed(random, 30));
       }
-      csv.append(',').append(drawSkewed(random, 12)).append(".25\n");
+      csv.append(',').append(drawSkewed(random, 12)).append(".25,");
+      csv.append(id % 9 == 0 ? "" : "code-" + (10_000 + id % 9000));
+      csv.append(",2030-01-1").append(id % 10).append('\n');
     }
     return csv.toString();
   }

@@ -47,18 +47,13 @@ public abstract class LaneFolder {
   }
 
   /**
-   * For each index from {@code firstIndex} up to {@code count}, calls {@link #tryFold} with the
-   * state at {@code offsets[index]} and the lanes of record {@code start + index}. Returns the
-   * first index that has a difference other than 0 or does not fit, or else {@code count}.
+   * For each index from {@code firstIndex} on, calls {@link #tryFold} with the state at {@code
+   * offsets[index]} and the lanes of record {@code start + index}. Returns the first index that has
+   * a difference other than 0 or does not fit. The records end with such a difference, so that the
+   * loop's one exit is in its profile even if all keys match.
    */
   public abstract int foldMatches(
-      long[] states,
-      int[] offsets,
-      long[] differences,
-      long[] lanes,
-      int start,
-      int firstIndex,
-      int count);
+      long[] states, int[] offsets, long[] differences, long[] lanes, int start, int firstIndex);
 
   /** Writes the state at {@code offset} in the encoding {@code AGGREGATE}; returns its end. */
   public abstract int encodeState(long[] states, int offset, RecordBatch target, int position);

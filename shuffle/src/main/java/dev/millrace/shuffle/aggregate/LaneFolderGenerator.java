@@ -72,14 +72,7 @@ final class LaneFolderGenerator {
     builder.withMethodBody(
         "foldMatches",
         describeMethod(
-            int.class,
-            long[].class,
-            int[].class,
-            long[].class,
-            long[].class,
-            int.class,
-            int.class,
-            int.class),
+            int.class, long[].class, int[].class, long[].class, long[].class, int.class, int.class),
         ClassFile.ACC_PUBLIC,
         this::addFoldLoop);
     addMethod(
@@ -111,7 +104,7 @@ final class LaneFolderGenerator {
     int indexSlot = 6;
     Label end = code.newLabel();
     Label loop = code.newBoundLabel();
-    code.iload(indexSlot).iload(7).if_icmpge(end);
+
     code.aload(3).iload(indexSlot).laload().lconst_0().lcmp().ifne(end);
     code.aload(0).aload(1).aload(2).iload(indexSlot).iaload().aload(4);
     code.iload(5).iload(indexSlot).iadd().loadConstant(aggregates.getLaneCount()).imul();

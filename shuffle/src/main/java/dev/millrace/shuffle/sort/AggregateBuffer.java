@@ -44,7 +44,7 @@ final class AggregateBuffer implements SortBuffer {
 
   // By a record's index within the chunk: a row, and 0 if that has the record's key.
   private final int[] rowOffsets = new int[KeyWords.MAX_KEY_COUNT];
-  private final long[] differences = new long[KeyWords.MAX_KEY_COUNT];
+  private final long[] differences = new long[KeyWords.MAX_KEY_COUNT + 1];
 
   private final int[] differingIndexes = new int[KeyWords.MAX_KEY_COUNT];
 
@@ -148,6 +148,7 @@ final class AggregateBuffer implements SortBuffer {
   private void compareKeys(int count) {
     table.findRowOffsets(keys.hashes, rowOffsets, count);
     Arrays.fill(differences, 0);
+    differences[count] = 1;
     // Comparing the keys loads a row of one cache line.
     if (entries.getCount() > MAX_CACHED_ROW_COUNT && !table.hasSingleLineRows()) {
       prefetchLanes(count, laneCount);
@@ -231,8 +232,7 @@ final class AggregateBuffer implements SortBuffer {
       return listValues(batch, start, count);
     }
     int index = 0;
-    while ((index =
-            folder.foldMatches(table.rows, rowOffsets, differences, lanes, start, index, count))
+    while ((index = folder.foldMatches(table.rows, rowOffsets, differences, lanes, start, index))
         < count) {
       int slotIndex = findSlot(batch, start + index, index);
       if (slotIndex != FOUND_ROW) {
