@@ -54,3 +54,9 @@ so a job behind eight that cannot use a slot may wait 1.5 s for it. Backups and 
 | **At 2,000 a second** | 15.7, 11.9, 10.5 | 0.2 cores | 2.2 | 27.6 s |
 
 A submission still compares its output with every active job's. That was a quarter of the coordinator's CPU in the third thousand, outside the event loop.
+
+## A submission beside 3,000 jobs
+
+Three batches of 1,000 submissions cost the coordinator 21, 16 and 24 s of CPU time, the first with its compilation. In the third, comparing outputs for aliases took 24% of the samples,
+summing the plans' heap 6%, and naming the job with the most slots 4%. Now a test of two substrings precedes the comparison, which has 6%; each plan is sized once; and only jobs with slots are searched.
+The totals did not fall measurably: 22, 16 and 25 s, one run on a busier machine. A submission still visits each active job, for the limits, the swaps and the aliases.

@@ -46,3 +46,31 @@ and remote reads to spare older reducers.
 | Reducers can start as early as their fetch needs | With a large shuffle they started after the first map, when no worker's speed was known, and heavy partitions went to slow workers | A quarter of the maps must have ended. A full shuffle took 8.4, 7.8 and 7.5 s with a half, a quarter and an eighth, against 9.9 s |
 | Fetch times stay comparable | Early reducers fetch mostly while they wait, which is not timed, so every backup's fetch seemed slow and was raced again | The time is scaled by the timed part. That did not suffice, so a backup's fetch is not compared with its peers' |
 | An early group may fill all that a lender keeps | Any unevenness would spill, which the model does not charge. A shuffle of exactly that size was 5% faster in the model, but discarded 2.0% of its work on one of the four seeds of `SaturationTest` | Two thirds of it, so that shuffle does not start early. This does not remove the cause: of 12 seeds, another one discards 2.7% without an early start, and none over 0.6% before lending. A paused host makes the disks seem idle, and the stalled writers get backups. Four other prices for such backups changed nothing |
+
+## On machines
+
+On 60 machines the healthy rollup took 1.27 and 1.30 times the disk limit, against 1.32 and 1.36, and no run preempted a reducer ([the series](../experiments/where-the-time-goes.md)). Other changes ran with it.
+In the best run, the last map ended at 18.8 s, half of the partitions at 19.6 s, the heaviest at 21.2 s, and the commit at 21.6 s.
+
+With unshared executors, four local workers and one killed at the last map, the job took 6.7, 9.3 and 7.2 s against 6.3, 7.8 and 6.8 s before. The machine was overloaded and the builds differ in more than this,
+but a cold second JVM probably costs more than fetching a small shuffle again.
+
+| In those runs | Tried | Result |
+|---|---|---|
+| The last 1% of the maps take 0.9 s, and their backups 0.1 to 0.3 s | Backups of maps ignore the load of fetching reducers | No gain in the model, and three cases of `SaturationTest` failed. Not kept |
+| | That, and each of the last 1% counts as slow | No change in the model, which does not reproduce this tail. Not kept |
+| After a failover, three groups of small partitions were cut as if slots had joined | Groups are compared by weight, and adopted ones stay | Kept |
+| One of their parts then fetched for 8 s without a backup | In a stage's tail, a slow source no longer excuses a fetch | Kept, but the cause is inferred, and no test reproduces it |
+| The commit takes 0.3 to 0.4 s, of which the renames take 0.2 to 0.3 s | Moving winners early was not built | It would gain about 1%, and a round's directory would hold files before all winners are final |
+
+## Counts
+
+By the method of [fault-attribution.md](fault-attribution.md#counts) and the review before it:
+
+| | 0.4.0 | Now |
+|---|---|---|
+| Detectors | 12 | 11: `FetchQueues` is gone |
+| Reactions | 9 | 9: the reducers' choice of a replica has replaced the switches, and `ConnectedGroup` has replaced `Colocation` |
+| Named numeric constants in the five scheduler packages | 154 | 148 |
+
+Lending removed four constants and added one. Its early start also has five factors without names. It removed four mechanisms and added two, at about 400 more lines, half of them in the worker and the executor.
