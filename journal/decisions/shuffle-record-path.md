@@ -65,19 +65,32 @@ A block whose deltas save less than a third is compressed as before. The choice 
 ## A second round: batches and packed results
 
 Nanoseconds an event of `bench/cpu/jobs/Dedup.java`, from async-profiler in the second job of a cluster with two slots, 25 million events and four reducers. Old and new ran side by side on a loaded machine.
-Steps that did not change differ by up to 10%. The prototype's column is from an earlier day, and it has IDs of 16 bytes for 36, no map-side sort, no record hash and no stage result.
+Steps that did not change differ by up to 10%. The prototype's column is from an earlier day, its steps match these only roughly, and it has IDs of 16 bytes for 36, no map-side sort, no record hash and no stage result.
 
 | Step | Before | After | Prototype |
 |---|---|---|---|
-| Reading Parquet | 178 | 170 | 72 |
-| Creating records, `map`, encoding | 105 | 115 | 24 |
-| Partitioning and appending | 61 | 63 | 48 |
-| Sorting, gathering, hashing and writing, of both stages | 322 | 294 | 10 and part of 72 |
-| Merging, hashing and grouping | 194 | 189 | 51 and the rest of 72 |
-| Decoding, `reduce` and encoding | 142 | 120 | |
-| Writing and reading the result | 147 | 79 | 0 |
-| The rollup's `map` and fold | 134 | 159 | 92 |
-| The rollup's reducers | 38 | 54 | 73, with de-duplicating |
+| Reading Parquet | 176 | 167 | 72 |
+| Creating records, `map`, encoding | 109 | 115 | 24 |
+| Partitioning and appending | 58 | 61 | 48 |
+| Sorting, gathering, hashing and writing, of both stages | 312 | 292 | 82, with the next row |
+| Serving and fetching | 38 | 37 | |
+| Merging, hashing and grouping | 196 | 166 | 51 |
+| Decoding, `reduce` and encoding | 145 | 116 | 73, with the rollup's reducers |
+| Writing and reading the result | 162 | 82 | 0 |
+| The rollup's decoding, `map` and fold | 149 | 140 | 92 |
+| The rollup's reducers | 50 | 50 | |
+| Compilers, the collector, other | 138 | 128 | |
+| **Total** | **1,532** | **1,354** | **434** |
+
+First jobs on 12 exclusive cores and 100 million events, by `bench/cpu/compare.py`, in CPU s / wall s. "After" includes the same hours' work on the reader and the fold. **All targets are missed.**
+
+| Workload | Before | After | DuckDB | CPU, to DuckDB's |
+|---|---|---|---|---|
+| `dedup`, alternating | 193 / 19.0, 160 / 15.8 | 166 / 16.3, 150 / 14.9 | 83 / 7.5 | 2.13 to 1.91 |
+| `join`, one run with a profiler | | 130 / 12.7 | 31 / 2.8 | 4.1 |
+| [`inner-join`](left-joins.md), with a profiler | | 54 / 7.2, 59 / 7.5, 58 / 7.4 | 28 / 2.5 | 2.08 |
+
+Twelve cores cannot show the gain of [fitting the reducers to the slots](stage-sizing.md), because the old count was 12 too.
 
 Each change alone, in pairs of such runs:
 
@@ -93,7 +106,8 @@ Each change alone, in pairs of such runs:
 
 A first job on 12 slots lost 300 ns more than a repeated one, mostly while all threads ran profiled code ([the shared executor](shared-executor.md)). Reducers of 500,000 records or more now pass the compilation gate too,
 and the warm-up has a pipeline. For the join, the reduce loop's excess fell from 30 ns to 11, and that of packing and copying the left result from 49 to under 10.
-The warm-up then **cost 59 ns** in the class that decoded every job's results, whose compiled code the next codec invalidated. That class is now copied for each job.
+Gating the right source's maps separately, with the reader's changes of that hour, took the first join from 73 CPU s to 58.
+The warm-up at first **cost 59 ns** in the class that decoded every job's results, whose compiled code the next codec invalidated. That class is now copied for each job.
 
 ### What did not help
 

@@ -181,7 +181,7 @@ class ModuleBoundaryTest {
                             .getTargetOwner()
                             .getSimpleName()
                             .matches(
-                                "Confinement|ContentDigest|KeyCheckPartition|OtherOutput|SpellingMasks|TableMessages|TableUri|WinnerFile")
+                                "Confinement|ContentDigest|KeyCheckPartition|OtherOutput|SpellingMasks|StageSizing|TableMessages|TableUri|WinnerFile")
                         && !access
                             .getName()
                             .matches(
