@@ -10,8 +10,8 @@ shared and about half as fast as when idle, and whole runs varied by 15%. A step
 
 ## Design
 
-- **The job's loop** still builds a record, calls `map` and encodes the key into a batch; escape analysis removes the objects. The encoding is the sort order and the input of the partition hash, so one
-  form serves every key type, and there is no fallback for long or null components. Codecs read a `String`'s array and a `BigDecimal`'s long through `JdkFields`.
+- **The job's loop** builds a record, calls `map` and stores the key and the value in a batch; escape analysis removes the objects. A key is stored [as words](key-words.md) if it has them, and is otherwise encoded.
+  Codecs read a `String`'s array and a `BigDecimal`'s long through `JdkFields`.
 - **`KeyWords`** turns 256 encoded keys into columns of zero-padded words. The width follows the data, up to 64 bytes. Longer keys are also compared with their sort entry.
 - **`AggregateTable`** is one `long[]` of rows (lanes, then key words) with an `int[]` index. Hashing, finding, prefetching and comparing are each a loop over one column. Only a key that differs
   from the row in its first slot is looked up alone. The index may forget keys, since the sort folds duplicates, so collisions cannot make it slow.
@@ -40,6 +40,8 @@ Not measured alone: checking a dictionary's spellings once, UTF-8 validation of 
 formatting totals from their lanes, the decoding of equally long texts, and computing their ranges in a dictionary.
 
 ## Results
+
+These and the steps above precede [key words](key-words.md).
 
 `bench/cpu/compare.py` on four cores of the shared machine: CPU seconds of a first job, as the median and range, with every output equal to DuckDB's. **The target of 0.75x is missed.**
 The new builds also have the shared executor and the new sort, so these figures do not isolate the map loop.
@@ -73,10 +75,7 @@ It did not measurably speed up loops that cannot be vectorized.
 
 ## Not built
 
-- **Key words straight from the components**, without the encoding. By instruction counts it would save about 20 ns on the hourly rollup, and little on the wide one, where a third of the events start a row
-  that must then be encoded. It needs a second key form in the partitioner, the verifier and the pending records. With a dictionary's index as a text's word, it would also save the 6 ns of prefetching. It is the largest step left.
 - **One lane for a decimal.** Rows would shrink by a quarter, but `DECIMAL(38,18)` needs the second lane, so there would be two layouts.
-- **Rewriting `BigDecimal.multiply` and `LocalDate.ofInstant`.** The product (40 bytes) and an `Optional` (16) are still allocated, because each may be a cached constant. The date takes 22 ns, and its epoch day 7.
-- **Reusing the reader's buffers between tasks.** They are 22 bytes an event.
+- **Rewriting `BigDecimal.multiply`.** The product (40 bytes) and an `Optional` (16) are still allocated, because each may be a cached constant.
 - **JSON lines in one pass.** One profiled run on four cores of a busy machine, 6 million events: 14.7 CPU s for a first job and 9.1 repeated, against DuckDB's 8.2. Of the repeated job, `JsonParser` takes 23%,
   matching names to columns 14%, and indexing lines and quotes 12%. Comparing the bytes between values with those of the previous line could replace much of the first two, but the first job also spends 26% in the compilers.

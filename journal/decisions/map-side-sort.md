@@ -10,6 +10,8 @@ appends the value and later places it with one counting sort. The sort is stable
 table is only a cache. That one property gives two things: a 64-bit overflow just starts another entry (entries are
 added in 128 bits afterwards), and the table can evict keys instead of probing.
 
+Lists had a table of their own, which the figures below describe. They now use [the fold's](key-words.md#one-table-for-folds-and-lists).
+
 Spills put the partition in front of the key, so maps and reducers share one spill format and one merge.
 
 ## Each change alone
