@@ -61,8 +61,8 @@ With 12 threads, code that falls back to the profiling tier costs many times its
 | The first row group without excluded rows | The job's loop was compiled twice | The loop always reads an array of rows |
 | The coordinator's C2 inlined without limit into one stage of a stream | 0.9 CPU s | A node limit for the JDK's methods |
 | The fold's loop was compiled before its callee had a profile, and called each operation | 10 ns instead of 7 | Directives inline them |
+| The gate opened after 75 ms, before the job's loop was compiled | Six keys: 8.5 and 8.5 CPU s, then 6.6 and 6.9. Hourly: no change | It stays closed for 175 ms |
 
-RESULTS
 ## One table for folds and lists
 
 Jobs without aggregates had a set-associative table of their own. They now list their values by the rows of the fold's table, which saves 300 lines. When the index grows, a key's later row replaces its earlier one, so values keep their order.

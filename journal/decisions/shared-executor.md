@@ -48,7 +48,7 @@ Twelve threads there made little more progress than one. Twelve cores, without t
 | No tiers | 13.1 / 1.66 | 6.9, 6.7 | Dropped |
 | Lower tier 4 thresholds | 12.3 / 1.49 | 8.3, 6.2 | Dropped |
 
-`CompilationGate` therefore runs a new class's maps one at a time until the compiler threads have been idle for 15 ms, for at most 0.5 s. A task that waits for storage leaves them idle, so the gate opens after 75 ms.
+`CompilationGate` therefore runs a new class's maps one at a time until the compiler threads have been idle for 15 ms, for at most 0.5 s. A task that waits for storage leaves them idle, so the gate opens after 175 ms ([it was 75](key-words.md#the-first-job)).
 
 | A later build | First job | Second and third new class |
 |---|---|---|

@@ -19,6 +19,8 @@ public final class JitOptions {
         "-XX:CompileCommand=inline,dev.millrace.runtime.javajob.MapLoop*::emit",
         "-XX:CompileCommand=inline,dev.millrace.runtime.javajob.ResultFactory*::createObject",
         "-XX:CompileCommand=inline,dev.millrace.runtime.codec.GeneratedCodec*::*",
+        // Otherwise the compiler idles between the loop's callees and the loop, and the gate opens.
+        "-XX:CompileCommand=CompileThresholdScaling,dev.millrace.runtime.javajob.MapLoop*::fillBatch,0.3",
         "-XX:CompileCommand=inline,dev.millrace.runtime.codec.GeneratedPacker*::tryPackRecord",
         "-XX:CompileCommand=inline,dev.millrace.runtime.bytecode.FastDates::of*",
         "-XX:CompileCommand=inline,dev.millrace.runtime.bytecode.FastDates::hasDate",

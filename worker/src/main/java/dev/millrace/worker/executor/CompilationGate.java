@@ -21,7 +21,7 @@ final class CompilationGate {
   private static final long POLL_MILLIS = 5;
 
   /** The first task opens its input and generates code before anything gets hot. */
-  private static final Duration MIN_DELAY = Duration.ofMillis(60);
+  private static final Duration MIN_DELAY = Duration.ofMillis(160);
 
   private static final Duration MAX_DELAY = Duration.ofMillis(500);
   private static final Duration IDLE_TIME = Duration.ofMillis(15);
