@@ -3,7 +3,9 @@ package dev.millrace.cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ColumnOptionsTest extends LocalRunFixture {
@@ -38,5 +40,20 @@ class ColumnOptionsTest extends LocalRunFixture {
         .containsExactly("1970-01-01T00:00:01.500Z\t3.75\t3\t3\n");
     writeInput("d.csv", "time,price\n1799280000000000,1\n");
     assertThat(captureError(1, job)).contains("outside the years 1 to 9999");
+  }
+
+  @Test
+  void readsAPartitionDirectoryByItsAlias() throws IOException {
+    for (String partition : List.of("price=1", "old_cost=20", "price=300/old_cost=9")) {
+      Files.createDirectories(input.resolve(partition));
+      writeInput(partition + "/a.csv", "time,note\n0,a\n");
+      writeInput(partition + "/b.json", "{\"time\":0}\n");
+    }
+    Path job = writeFile("Bill.java", JOB);
+
+    assertThat(computeParts(job, "--reducers", 1))
+        .containsExactly("1970-01-01T00:00:00Z\t642\t6\t6\n");
+    assertThat(computeParts(job, "--reducers", 1, "--where", "price = 20"))
+        .containsExactly("1970-01-01T00:00:00Z\t40\t2\t2\n");
   }
 }

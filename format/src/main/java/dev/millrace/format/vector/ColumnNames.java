@@ -79,7 +79,8 @@ public final class ColumnNames {
   /** Returns the column that the innermost matching directory above {@code file} supplies. */
   public static Optional<BatchColumn> findDirectoryColumn(
       StoragePath file, Field field, NullDirectory nullDirectory) throws SchemaException {
-    String[] parts = PathPruner.findDirectory(file, field.name()).orElse(null);
+    String[] parts =
+        field.streamNames().flatMap(name -> PathPruner.findDirectory(file, name).stream()).findFirst().orElse(null);
     if (parts == null) {
       return Optional.empty();
     }
