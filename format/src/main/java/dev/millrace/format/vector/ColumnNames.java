@@ -80,7 +80,11 @@ public final class ColumnNames {
   public static Optional<BatchColumn> findDirectoryColumn(
       StoragePath file, Field field, NullDirectory nullDirectory) throws SchemaException {
     String[] parts =
-        field.streamNames().flatMap(name -> PathPruner.findDirectory(file, name).stream()).findFirst().orElse(null);
+        field
+            .streamNames()
+            .flatMap(name -> PathPruner.findDirectory(file, name).stream())
+            .findFirst()
+            .orElse(null);
     if (parts == null) {
       return Optional.empty();
     }

@@ -30,7 +30,9 @@ import java.util.regex.Pattern;
  */
 public record OutputListing(
     NavigableMap<String, LocatedStatus> files, NavigableMap<String, FileStatus> directories) {
-  private static final Pattern HIVE_FILE = Pattern.compile("\\d{6}_\\d+(_copy_\\d+)?(\\.\\w+)*");
+  /** A task number and an attempt number. The leading 0 excludes a date such as 202701_15.csv. */
+  private static final Pattern HIVE_FILE =
+      Pattern.compile("0\\d{5}_(0|[1-9]\\d*)(_copy_\\d+)?(\\.\\w+)*");
 
   private static final int MAX_DEPTH = 32;
 
