@@ -63,6 +63,20 @@ With 12 threads, code that falls back to the profiling tier costs many times its
 | The fold's loop was compiled before its callee had a profile, and called each operation | 10 ns instead of 7 | Directives inline them |
 | The gate opened after 75 ms, before the job's loop was compiled | Six keys: 8.5 and 8.5 CPU s, then 6.6 and 6.9. Hourly: no change | It stays closed for 175 ms |
 
+## Results
+
+`bench/cpu/compare.py` on 12 cores and 100 million events, while the machine's other cores were busy: CPU seconds of a first job, with every output equal to DuckDB's. **Every target is missed.**
+The new build also has other changes of the shuffle. The first comparison precedes the longer gate.
+
+| Work | Alternating: DuckDB; before; after | Three later runs: DuckDB; after | To DuckDB, CPU and wall time |
+|---|---|---|---|
+| Hourly | 22.0; 25.4; 24.8 | 25.3 to 25.8; 25.0 to 25.8 | 0.98 and 1.12 |
+| Wide, two runs | 75.0, 78.6; 85.7, 90.8; 77.2, 81.4 | | 1.03 and 1.08 |
+| Six keys | 3.6; 12.4; 8.6 | 3.5 to 3.9; 6.2 to 7.8 | 2.2 and 3.0 |
+| One hour | 1.9; 7.7; 5.4 | 1.5 to 2.2; 5.9 to 6.2 | 3.0 and 3.7 |
+
+The hourly rollup's first job keeps little of the warm gain: repeated, it took 0.85 of DuckDB's CPU, and its loop 15 to 25 ns less. The coordinator and the worker take 1.1 to 1.5 s of each job.
+
 ## One table for folds and lists
 
 Jobs without aggregates had a set-associative table of their own. They now list their values by the rows of the fold's table, which saves 300 lines. When the index grows, a key's later row replaces its earlier one, so values keep their order.
