@@ -114,12 +114,39 @@ Other machines and new data, one run of each fault, and three zones. SIGKILL fol
 
 No run preempted a reducer. New processes now write 13 MiB/s during their first maps, instead of 0, so the guess about their replicas was right. The full shuffle's 186 backups took 4.3% of its slot time.
 
+## 60 machines, ten faults (9360e235)
+
+Other machines and new data. This build warms up restarted workers, keeps the partition groups across a failover, and lets a group and its backup divide their partitions.
+The faults and their times were chosen beforehand, and the victims are seeded. The loss limit takes the best healthy time, 22.8 s.
+
+| Run | Time | To the limit | Maps: half, 90%, last | Reducers: half, 90%, last | Maps up to 90%: computing, sending, disk, idle, steal | Reducers up to 90% |
+|---|---|---|---|---|---|---|
+| New processes | 25.2 | Disk 1.48 | 19.4, 20.3, 21.1 | 23.4, 23.9, 24.6 | 39, 4, 34, 15, 9% | 37, 4, 0, 49, 9% |
+| Second | 23.6 | Disk 1.39 | 18.2, 18.9, 20.4 | 22.4, 22.8, 23.2 | 29, 4, 39, 15, 13% | 31, 4, 1, 50, 14% |
+| Third | 22.8 | Disk 1.34 | 17.9, 18.9, 19.5 | 21.5, 22.1, 22.4 | 28, 4, 41, 15, 12% | 37, 4, 1, 44, 15% |
+| 50% killed at 17.7 s | 28.1 | Loss 1.01 | 18.6, 20.3, 21.8 | 25.6, 26.4, 27.2 | 26, 4, 37, 18, 15% | 22, 3, 0, 65, 9% |
+| 30% silent at 17.7 s | 26.6 | Loss 1.07 | 19.5, 20.4, 21.3 | 23.9, 24.5, 26.1 | 31, 4, 36, 17, 12% | 30, 3, 0, 59, 7% |
+| 30% killed at 7.4 s | 28.2 | Loss 0.96 | 23.1, 23.7, 24.3 | 26.9, 27.2, 27.8 | 24, 4, 32, 30, 10% | 33, 4, 0, 54, 8% |
+| 10% killed at 16.0 s, and the leader 2 s later | 25.6 | Loss 1.09 | 18.5, 19.8, 21.4 | 23.5, 24.0, 24.6 | 29, 4, 41, 18, 8% | 30, 3, 1, 58, 7% |
+| 30% get SIGTERM at 15.9 s | 24.6 | Loss 0.96 | 18.9, 19.5, 19.7 | 22.7, 23.3, 23.7 | 26, 4, 41, 19, 10% | 31, 4, 0, 57, 8% |
+| One zone killed at 17.8 s | 25.8 | Loss 1.02 | 19.3, 20.2, 21.5 | 24.1, 24.7, 25.2 | 29, 4, 39, 18, 10% | 27, 3, 0, 62, 7% |
+| 10% silent at 11.0 s, and the leader killed 1 s later | 25.9 | Loss 1.08 | 20.6, 21.2, 21.4 | 23.9, 24.5, 24.9 | 27, 4, 36, 24, 9% | 35, 4, 0, 52, 8% |
+| 50% get SIGTERM at 6.1 s | 37.0 | Loss 0.94 | 27.0, 31.4, 32.1 | 35.4, 35.8, 36.5 | 18, 4, 27, 44, 9% | 29, 3, 1, 59, 8% |
+| One zone silent at 5.3 s | 30.6 | Loss 0.97 | 25.4, 26.3, 26.6 | 29.1, 29.5, 29.9 | 24, 4, 31, 35, 7% | 34, 4, 0, 56, 6% |
+| 30% killed at 12.3 s, and the leader 0.5 s later | 27.7 | Loss 1.02 | 21.9, 22.5, 25.7 | 26.0, 26.4, 26.5 | 25, 4, 35, 28, 8% | 29, 4, 0, 62, 5% |
+| `GroupByUser`, healthy | 94.6 | 1.38 of 68.5 s | 19.1, 37.3, 39.8 | 89.8, 92.0, 93.3 | 38, 8, 24, 18, 12% | 31, 12, 27, 15, 14% |
+
+- The failover's wait of 6 s is gone. Two changes aimed at it, so neither's gain is known.
+- The healthy runs are about 1 s slower than in the previous series, with more steal. Whether the machines or the build explain that is not known. With 21.6 s as the healthy time, the worst loss would be 1.15x.
+- Early losses end below the limit, because the limit scales the healthy tail too, in which half of the cores idle.
+- The full shuffle's backups fell to 2.4% of its slot time, but it repeated 31 maps for slow sources.
+
 ## What stands in the way
 
 | Obstacle | Measurement | Next step |
 |---|---|---|
-| A new worker process has no replicas until its first job's maps end | In the first rollup, hosts wrote 0 MiB/s during the maps, against 9 later. A worker's merges took 18 to 31 s in all, against 1 to 2 s, and its uploads 150 to 170 s, against 4 to 10 s. Every run with over 200 reruns had such workers | Not established. A likely cause is that the daemon loads classes from jars that the eviction dropped, behind the maps' reads on a saturated disk. Load and exercise the merge and the upload when the worker starts |
-| Reducers fetch only after the maps | 360 slot-seconds of fetching against 190 of computing on 60 machines, and 2,500 against 570 on 498 | Let a reducer that only fetches or waits run beside a map. That also ends the preemptions after a loss |
-| One key's `reduce` | 1.2 to 2 s for 9 million values, and 4.5 s for 37 million | None within the model. It puts this job's floor at 1.07 to 1.12x the disk limit on 60 machines, and 1.27x on 498 |
-| Reruns for slow sources after a loss | In the run with the early kill, the maps ended at 24.1 s, and such reruns went on until 32.1 s, with the machines 87% idle afterwards | Find why those sources were judged slow |
-| Syncing small files | 250 to 280 slot-seconds, and 0.6 to 0.8 s for the commit | Fewer NameNode calls for each file |
+| The last maps | Half of the machines end at 1.05x the limit, and the last map 1 to 2 s later. Those maps take 2 to 3.4 s, on machines of normal speed | Find out whether they wait for a busy disk, and whether their backups read the same replica |
+| One key's `reduce` | The heavy partitions start before the last map, and end 2.4 to 3 s after it, while half of the cores idle. The key's 9 million values need 1.2 to 2 s | The job's floor is 1.07 to 1.12x the disk limit on 60 machines, and 1.27x on 498. Profile the rest: the last fetch and the merge |
+| The commit | 0.3 to 1.2 s from the last reducer to the publication | Move the winners while the heavy partitions run |
+| New processes | 2 to 3 s more, with 39% of the cores computing instead of 28% | Compilation, presumably |
+| A full shuffle | The reducers write 127 to 130 of 150 MiB/s, and start only at about 20 s | Find what else the disks write; no backups while storage is the limit |
