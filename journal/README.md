@@ -205,4 +205,4 @@
 
 ## Bugs
 
-Each file in [`bugs/`](bugs) is named after its symptom, as `bugs/NAME.md`. A test of an open bug has `@ExpectedFailure(bug = "NAME")`, and the [known issues](../README.md#known-issues) link to the open ones.
+Each file in [`bugs/`](bugs) is named after its symptom, as `bugs/NAME.md`. A test of an open bug has `@ExpectedFailure(bug = "NAME")`, and the [known issues](../docs/known-issues.md) link to the open ones.
