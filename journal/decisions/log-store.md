@@ -9,7 +9,7 @@ deleted index again after a compaction, and confirm a record that nobody reads.
 | An interface of records: append, replay, compact | Each store would repeat the framing, the retries, the seals and the takeover, and the simulation would cover only one copy |
 | An interface of batches by position, with opaque content | Chosen. The coordinator keeps the protocol, and a store has the names, the fencing and the deletion |
 
-The storage module does not depend on the messages, so a position is a `BatchId` there. The rule for [plain copies](../../docs/storage.md#inline-files) is split: the store says which batches have lost their
+The storage module does not depend on the messages, so a position is a `BatchId` there. The rule for [plain copies](../../docs/reference/log.md#inline-files) is split: the store says which batches have lost their
 content, and the reader, which knows the versions, decides whether that matters.
 
 Two storage calls differ from before. The sync of the log's directory before a takeover is now part of the fence, and is retried with it. A batch of a pending generation no longer opens the current

@@ -93,7 +93,7 @@ Three more have the cause of a fixed bug, and were not run by themselves: two sp
 
 | Lead | How, and what happened |
 |---|---|
-| A Python `map` that raises for a row of `None`s skips it | Run. The row is skipped and counted as blank, [as documented](../../docs/input.md#headers) |
+| A Python `map` that raises for a row of `None`s skips it | Run. The row is skipped and counted as blank, [as documented](../../docs/reference/text.md#headers) |
 | DuckDB rounds long decimals | Run on CSV. The file has all digits, and DuckDB infers a double. JSON was not run |
 | `--partition-fields 1 --sort=-k2,2n` writes the keys a, b, a | Run. That is the requested order of the whole key |
 | A plain HDFS client finds a listed replica missing | With randomly paused DataNodes, only a surplus fourth replica was briefly absent |

@@ -5,7 +5,7 @@ stateUri: ""
 # A Secret with the four files of `millrace keys generate`. Required.
 keysSecret: ""
 
-# Further settings of all nodes; docs/operations.md lists them.
+# Further settings of all nodes; docs/reference/settings.md lists them.
 settings: {}
 
 coordinator:
