@@ -28,7 +28,7 @@ that still holds, and links to where the manual states it.
 | 18 | `--overwrite` drops quotas, storage policies, extended attributes, another user's ownership and earlier skipped records | Fixed for [policies](../bugs/hdfs-overwrite-lowers-replication.md), [skipped records](../bugs/overwrite-deletes-skipped-records.md) and directories' attributes. An ordinary user's quotas are [open](../bugs/overwrite-drops-hdfs-attributes.md). Owners and files' attributes are [assumptions](../../docs/reference/commit.md#replacing-an-output) |
 | 19 | A plain copy of an HDFS state directory loses the latest batches. Reports are evicted, and timelines are lost in a failover | The copy is [fixed](../bugs/plain-copy-revives-revoked-token.md) by a refusal, except for [logs of 0.3.0](../bugs/plain-copy-of-idle-release-refused.md), and so is [needless eviction](../bugs/large-job-evicts-history.md). The rest is an assumption: [bounded retention](../../docs/reference/settings.md#limits-and-retention) |
 | 20 | A job finishes only with a coordinator, storage, enough disk and a slot, and waits for them without a timeout | Assumption of [P5](../../docs/guarantees.md#p5-a-job-finishes-as-long-as-one-worker-stays-up). One wait that cannot end is [open](../bugs/corrupt-under-replicated-input-hangs.md) |
-| 21 | The ninth external kill, or 50 disk faults over 30 minutes, spend attempts. Two failures for memory end a job | [Assumption](../../docs/recovery.md#failures): a fault that follows one task so often is that task's |
+| 21 | The ninth external kill, or 50 disk faults over 30 minutes, spend attempts. Two failures for memory end a job | [Assumption](../../docs/reference/recovery.md#failures): a fault that follows one task so often is that task's |
 | 22 | A job can fail without a failed task: for full storage, a lost artifact, two hung leaders, too many results, a lost stage file, or a new open file after an upgrade | Fixed for [a lost stage file](../bugs/pipeline-fails-on-lost-stage-file.md) and [false overflows](../bugs/small-output-fails-under-space-quota.md). The others are unchanged assumptions about [storage](../../docs/storage.md), [limits](../../docs/reference/settings.md#limits-and-retention) and [upgrades](../../docs/reference/upgrades.md#upgrading) |
 | 23 | Backups are refused while I/O or slots are saturated. One bad link delays a shuffle. Erasure-coded reads never leave a slow DataNode | Fixed for a [very slow source](../bugs/very-slow-source-is-kept.md). The rest are unchanged limits of speed: [backups](../../docs/recovery.md#speculation), [links](../../README.md#limits), [reads](../../docs/reference/file-systems.md#how-blocks-are-read) |
 | 24 | Isolation is no sandbox, a shared identity exposes all jobs' data, and staging may stay open to a group | Assumptions of the [security model](../../docs/security.md#users) and of [permissions](../../docs/reference/commit.md#permissions) |
@@ -38,7 +38,7 @@ that still holds, and links to where the manual states it.
 
 | | Contradiction | Verdict |
 |---|---|---|
-| 1 | Disk faults spend no attempt, but do after 50 faults | Assumption, stated in [recovery.md](../../docs/recovery.md#failures). The other pages now refer to it |
+| 1 | Disk faults spend no attempt, but do after 50 faults | Assumption, stated in [recovery.md](../../docs/reference/recovery.md#failures). The other pages now refer to it |
 | 2 | There are two final states, but also `UNKNOWN` | [Open](../bugs/unknown-outcome-after-restart.md). The promise is unchanged |
 | 3 | Exit code 1 means failed, but a committed job whose output is gone also gives it | Fixed in the [table](../../docs/cli.md#exit-codes). Code 0 would claim that the output exists |
 | 4 | After exit code 3 one should wait or run again, but `UNKNOWN` is final and had no rule for a repeated ID | Fixed: the [table](../../docs/cli.md#repeating-a-job-id) has it |
