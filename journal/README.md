@@ -202,6 +202,7 @@
 | [Where the time goes](experiments/where-the-time-goes.md) | The main job on separate machines, by phase, before and after each large change |
 | [The CPU of first jobs](experiments/cpu-of-first-jobs.md) | Eight workloads beside 0.4.0, DuckDB and Comet, with every run |
 | [Intermittent tests](experiments/intermittent-tests.md) | Tests that could fail by timing, under load |
+| [Answers of new features](experiments/answers-of-new-features.md) | Edge cases of the vector reader, joins, Python aggregates, Avro, ORC and the diff, against other programs |
 
 ## Bugs
 

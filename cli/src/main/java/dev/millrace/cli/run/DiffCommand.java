@@ -13,6 +13,7 @@ import dev.millrace.cli.support.Formats;
 import dev.millrace.cli.support.OptionChecks;
 import dev.millrace.cli.support.TemporaryDirectory;
 import dev.millrace.format.record.TaskFailure;
+import dev.millrace.format.text.TextOptions;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.FileSystem;
@@ -140,6 +141,7 @@ public final class DiffCommand implements Callable<Integer> {
             .defineJob(data, workDirectory);
     Map<String, String> settings = new TreeMap<>(job.program().settings());
     settings.putAll(request.getProgram().getSettingsMap());
+    settings.put(TextOptions.IGNORED_MEMBERS_SETTING, String.join("\n", ignoredNames));
     OptionChecks.requireAtLeast("--reducers", reducerCount, 1);
     return job.withPartitioning(settings, reducerCount);
   }

@@ -7,17 +7,21 @@ import dev.millrace.format.record.JobSettings;
 import dev.millrace.format.vector.ColumnNames;
 import dev.millrace.format.vector.Field;
 import dev.millrace.runtime.output.TextFileColumns;
+import dev.millrace.storage.ConcurrentCalls;
 import dev.millrace.storage.FileSystem;
 import dev.millrace.storage.InputFile;
+import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.table.TableScan;
 import dev.millrace.table.manifest.ListingScope;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,50 +36,57 @@ record DiffInput(String uri, Map<String, String> typesByName, @Nullable String l
   static final String OTHER_TEXT = "text";
   static final String NESTED = "nested";
 
-  /** Reads the columns of one file in each directory, because a partition may add some. */
+  /** Reads the columns of every file, because any may add some. The largest decides a type. */
   static DiffInput readColumns(FileSystem storage, TableScan scan, String uri, boolean hasHeader)
       throws IOException {
-    Map<StoragePath, InputFile> largestFiles = new LinkedHashMap<>();
-    for (InputFile file : scan.pinInputs(List.of(uri), true, new ListingScope()).files()) {
-      largestFiles.merge(
-          file.path().getParent(),
-          file,
-          (first, second) -> second.length() > first.length() ? second : first);
+    List<InputFile> files =
+        scan.pinInputs(List.of(uri), true, new ListingScope()).files().stream()
+            .sorted(Comparator.comparingLong(InputFile::length).reversed())
+            .toList();
+    Map<String, String> types = new LinkedHashMap<>();
+    var tableFile = files.isEmpty() ? null : files.getFirst().tableFile();
+    if (tableFile != null) {
+      tableFile.schema().forEach(field -> types.put(field.name(), toJavaType(field.type())));
+      return new DiffInput(uri, types, null);
     }
+    var parts = new DiffInput[files.size()];
+    ConcurrentCalls.runOnPlatformThreads(
+        parts.length,
+        index -> {
+          try {
+            parts[index] = readFileColumns(storage, files.get(index), uri, hasHeader);
+          } catch (IOException e) {
+            throw new StorageException(String.valueOf(e.getMessage()), e);
+          }
+        });
+    Stream.of(parts).forEach(part -> part.typesByName.forEach(types::putIfAbsent));
+    return new DiffInput(uri, types, parts.length == 0 ? null : parts[0].lineSplitter);
+  }
+
+  private static DiffInput readFileColumns(
+      FileSystem storage, InputFile file, String uri, boolean hasHeader) throws IOException {
     Map<String, String> types = new LinkedHashMap<>();
     String lineSplitter = null;
-    for (InputFile file : largestFiles.values()) {
-      if (file.tableFile() != null) {
-        file.tableFile()
-            .schema()
-            .forEach(field -> types.put(field.name(), toJavaType(field.type())));
-        break;
-      }
-      InputFormat format = InputFormat.resolveFormat(storage, file, new JobSettings(Map.of()));
-      if (format == InputFormat.PARQUET) {
-        StoredSchema.readTypes(storage, file)
-            .forEach(
-                (name, type) ->
-                    types.putIfAbsent(name, toJavaType(type.replace("int96", "timestamp"))));
-      } else if (format.isBinary()) {
-        throw new IllegalArgumentException(
-            "diff compares the formats that Millrace writes, but " + file.path() + " is " + format);
-      } else {
-        boolean isJson = format == InputFormat.JSON;
-        TextFileColumns.readKinds(storage, file, format, hasHeader)
-            .forEach((name, kind) -> types.putIfAbsent(name, classifyText(kind, isJson)));
-        lineSplitter =
-            hasHeader || isJson
-                ? null
-                : format == InputFormat.CSV ? "splitCsv(',')" : "split('\\t')";
-      }
-      int rootLength = StoragePath.parse(uri).path().length();
-      for (StoragePath path = file.path().getParent();
-          path.path().length() > rootLength;
-          path = path.getParent()) {
-        if (path.isPartition()) {
-          types.putIfAbsent(path.getName().split("=", 2)[0], OTHER_TEXT);
-        }
+    InputFormat format = InputFormat.resolveFormat(storage, file, new JobSettings(Map.of()));
+    if (format == InputFormat.PARQUET) {
+      StoredSchema.readTypes(storage, file)
+          .forEach((name, type) -> types.put(name, toJavaType(type.replace("int96", "timestamp"))));
+    } else if (format.isBinary()) {
+      throw new IllegalArgumentException(
+          "diff compares the formats that Millrace writes, but " + file.path() + " is " + format);
+    } else {
+      boolean isJson = format == InputFormat.JSON;
+      TextFileColumns.readKinds(storage, file, format, hasHeader)
+          .forEach((name, kind) -> types.putIfAbsent(name, classifyText(kind, isJson)));
+      lineSplitter =
+          hasHeader || isJson ? null : format == InputFormat.CSV ? "splitCsv(',')" : "split('\\t')";
+    }
+    int rootLength = StoragePath.parse(uri).path().length();
+    for (StoragePath path = file.path().getParent();
+        path.path().length() > rootLength;
+        path = path.getParent()) {
+      if (path.isPartition()) {
+        types.putIfAbsent(path.getName().split("=", 2)[0], OTHER_TEXT);
       }
     }
     return new DiffInput(uri, types, lineSplitter);

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.runtime.sequential.SequentialWriter.Outcome;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +51,20 @@ class DiffTest extends LocalRunFixture {
     assertThat(runDiff(before, after, "--key", "1", "2").stdout().lines())
         .contains("changed,a,y,007,7,", "3,0,1")
         .noneMatch(line -> line.contains("1.5"));
+  }
+
+  @Test
+  void comparesAColumnOfOneFileAndRefusesAMemberAfterTheFirstRows() throws IOException {
+    String rows =
+        IntStream.range(2, 200).mapToObj("{\"id\":%d}\n"::formatted).collect(Collectors.joining());
+    writeInput("a.json", rows + "{\"id\":0,\"refund\":1}\n");
+    writeInput("b.json", "{\"id\":1,\"tax\":5}\n");
+    Path after =
+        Files.writeString(directory.resolve("new.json"), rows + "{\"id\":0}\n{\"id\":1}\n");
+
+    assertThat(runDiff(input, after, "--key", "id").stderr()).contains("has the member refund");
+    assertThat(runDiff(input, after, "--key", "id", "--ignore", "refund").stdout().lines())
+        .contains("changed,1,5,,-5");
   }
 
   private Outcome runDiff(Path before, Path after, Object... options) {

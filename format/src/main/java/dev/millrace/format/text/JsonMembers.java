@@ -34,6 +34,9 @@ final class JsonMembers {
   /** For each column, the number of the last object that had its member. */
   private final long[] assignmentNumbers;
 
+  /** The normalized names that need no column, or null if no name needs one. */
+  private @Nullable List<String> ignoredNames;
+
   private long objectCount;
   private long scannedCount;
   private final JsonLineScanner scanner;
@@ -68,6 +71,11 @@ final class JsonMembers {
     assignmentNumbers = new long[columns.size()];
     valueIndexes = new int[columns.size()];
     scanner = new JsonLineScanner(columns.size(), this::findColumnIndexes);
+  }
+
+  /** See {@link TextOptions#IGNORED_MEMBERS_SETTING}. */
+  void refuseUnknownMembers(String ignoredLines) {
+    ignoredNames = ignoredLines.lines().map(ColumnNames::normalizeName).toList();
   }
 
   /** Returns whether so many lines needed the general parser that all should go there at once. */
@@ -160,9 +168,19 @@ final class JsonMembers {
   }
 
   private int[] findColumnIndexes(String name) {
-    return names.contains(name) || shadowedNames.contains(name)
-        ? indexesByExactName.getOrDefault(name, NO_INDEXES)
-        : indexesByNormalizedName.getOrDefault(ColumnNames.normalizeName(name), NO_INDEXES);
+    String normalizedName = ColumnNames.normalizeName(name);
+    int[] indexes =
+        names.contains(name) || shadowedNames.contains(name)
+            ? indexesByExactName.getOrDefault(name, NO_INDEXES)
+            : indexesByNormalizedName.getOrDefault(normalizedName, NO_INDEXES);
+    if (indexes.length == 0 && ignoredNames != null && !ignoredNames.contains(normalizedName)) {
+      throw StorageFailures.toTaskFailure(
+          new InvalidInputException(
+              String.valueOf(jsonFile),
+              "an object has the member %s, which the first rows of all files lack; write its nulls too, or pass --ignore %<s"
+                  .formatted(name)));
+    }
+    return indexes;
   }
 
   private static void addIndex(Map<String, int[]> target, String name, int index) {

@@ -38,7 +38,7 @@ public final class RangeReader implements RangeSource<InputChunk> {
   private final PinnedFile file;
   private final LineChunker.Limits limits;
   private final InputTally tally;
-  private final TextOptions options;
+  final TextOptions options;
   private TextLayout layout;
 
   private @Nullable StoredBytes stored;

@@ -24,6 +24,12 @@ public record TextOptions(
     List<Field> predicateFields,
     boolean isVerbatim,
     JobSettings settings) {
+  /**
+   * If this is set, a JSON member that matches no field fails the job, unless it matches a line of
+   * the value.
+   */
+  public static final String IGNORED_MEMBERS_SETTING = "input.ignored-members";
+
   /** The field below which a layout has the JSON names of the predicate's fields. */
   static final String PREDICATE_RECORD = "";
 

@@ -57,6 +57,13 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
     TextLayout layout = reader.getLayout();
     try {
       records = bindFields(file.path(), layout.jsonNames(), projection.fields());
+      if (records.jsonMembers != null) {
+        reader
+            .options
+            .settings()
+            .getValue(TextOptions.IGNORED_MEMBERS_SETTING)
+            .ifPresent(records.jsonMembers::refuseUnknownMembers);
+      }
       predicateRecords =
           bindFields(
               file.path(),
