@@ -11,6 +11,7 @@ import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.protocol.message.VerifyMode;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,30 @@ class PreemptionTest {
         .filteredOn(attempt -> attempt.reason() == AttemptReason.RERUN)
         .extracting(AttemptView::workerId)
         .containsExactly(workerIds.getFirst());
+  }
+
+  @Test
+  void rerunsPreemptNoReducerWhileTheYoungestIsOnAnUnusableWorker() {
+    ModelCluster cluster = ModelCluster.withWorkers(16);
+    ModelJob job = new ModelJob("job", 320, 17);
+    job.mapCpuMillis = 3_000;
+    job.segmentBytes = 8 << 20;
+    job.request.setVerify(VerifyMode.VERIFY_OFF);
+    cluster.submitJob(job);
+    cluster.runUntil(() -> cluster.startedAttempts.size() >= job.mapCount + 16);
+    cluster.runFor(10_000);
+    cluster.addWorkers(1, 1);
+    ModelWorker added = cluster.workers.getLast();
+    cluster.runUntil(() -> !added.receivedStarts.isEmpty());
+    assertThat(added.receivedStarts.getFirst().getAttempt().getKind()).isEqualTo(TaskKind.REDUCE);
+    cluster.sendRequest(new Request.DrainWorker(ModelCluster.ADMINISTRATOR, added.id, true));
+
+    cluster.workers.getFirst().killProcess();
+    cluster.runFor(2_500);
+
+    assertThat(cluster.getStatus(job).summary().maps().running()).isEqualTo(15);
+    assertThat(cluster.awaitCommit(job).attempts().preempted()).isZero();
+    assertThat(added.receivedStarts).hasSize(1);
   }
 
   @Test

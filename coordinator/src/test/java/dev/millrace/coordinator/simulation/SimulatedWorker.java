@@ -336,6 +336,10 @@ final class SimulatedWorker {
       if (!queued.isQueued()) {
         continue;
       }
+      if (queued.usesExtraSlot
+          && assignments.stream().anyMatch(other -> other.usesExtraSlot && !other.isQueued())) {
+        continue; // A worker has one extra slot.
+      }
       boolean isDue =
           queued.usesExtraSlot || busyCount == 0 || busyCount + queued.countSlots() <= slotCount;
       SimulatedAssignment lender =

@@ -52,6 +52,8 @@ class SimulationTest {
               "reads of replicas on peers",
               "reads of replicas in storage",
               "lost replicas in storage",
+              "prefetched replicas",
+              "borrowed slots",
               "power losses",
               "worker crashes");
     }
