@@ -1,5 +1,6 @@
 package dev.millrace.table.directory;
 
+import dev.millrace.storage.StorageUnavailableException;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.FileSystem;
@@ -82,6 +83,9 @@ record OutputPublisher(FileSystem storage, JobPlan plan, int roundNumber, String
             StorageOutput output = storage.createFile(copy)) {
           input.transferTo(output);
           output.finish();
+        } catch (PathExistsException e) {
+          // Only this call writes to target, so a request was repeated. The retry has a new nonce.
+          throw new StorageUnavailableException("The request to create " + copy + " was repeated", e);
         } catch (IOException e) {
           throw StorageException.wrap(copy, e);
         }
