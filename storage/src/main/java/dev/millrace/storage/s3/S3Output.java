@@ -130,9 +130,8 @@ final class S3Output extends StorageOutput {
 
   private void putObject(byte[] content, int length) throws StorageException {
     String checksum = computeChecksum(content, length);
-    S3Requests.sendHedged(
+    storage.runningPuts.sendHedged(
         path,
-        HedgePolicy.WRITES,
         length,
         () ->
             storage.client.putObject(

@@ -42,6 +42,7 @@ public final class S3Storage implements ObjectStore {
 
   final S3Client client;
   private final PrefetchedObjects prefetched = new PrefetchedObjects();
+  final RunningPuts runningPuts = new RunningPuts();
   private volatile TransferMeter meter = new TransferMeter();
 
   private S3Storage(S3Client client) {
@@ -195,6 +196,7 @@ public final class S3Storage implements ObjectStore {
 
   @Override
   public void deleteRecursively(StoragePath path) throws StorageException {
+    runningPuts.awaitReplies(path);
     List<String> keys = new ArrayList<>();
     for (ListObjectsV2Response page : listPages(path, null)) {
       page.contents().forEach(object -> keys.add(object.key()));
@@ -208,6 +210,7 @@ public final class S3Storage implements ObjectStore {
 
   @Override
   public void deleteFile(StoragePath file) throws StorageException {
+    runningPuts.awaitReplies(file);
     deleteObject(file, getKey(file));
   }
 

@@ -34,6 +34,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -182,6 +184,33 @@ class S3StorageTest {
     storage.publishFile(file, content);
 
     assertThat(Arrays.mismatch(storage.readFile(file), content)).isEqualTo(-1);
+  }
+
+  @Test
+  void aLateDuplicateDoesNotRecreateADeletedObject() throws Exception {
+    var release = new CountDownLatch(1);
+    var isFirst = new AtomicBoolean(true);
+    proxy.setPolicy(
+        request -> {
+          if (request.getMethod().equals("PUT") && isFirst.getAndSet(false)) {
+            release.await();
+          }
+          return Fault.NONE;
+        });
+    storage.publishFile(file, createContent(10));
+
+    var deletion =
+        S3Requests.THREADS.submit(
+            () -> {
+              storage.deleteRecursively(root);
+              return root;
+            });
+    assertThatThrownBy(() -> deletion.get(300, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    release.countDown();
+    deletion.get();
+
+    assertThat(storage.findStatus(file)).isEmpty();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.millrace.table.directory;
 
-import dev.millrace.storage.StorageUnavailableException;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.FileSystem;
@@ -9,6 +8,7 @@ import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StorageOverflowException;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUnavailableException;
 import dev.millrace.table.StorageResult;
 import dev.millrace.table.commit.OutputCommit;
 import dev.millrace.table.directory.StagingDirectory.Round;
@@ -85,7 +85,8 @@ record OutputPublisher(FileSystem storage, JobPlan plan, int roundNumber, String
           output.finish();
         } catch (PathExistsException e) {
           // Only this call writes to target, so a request was repeated. The retry has a new nonce.
-          throw new StorageUnavailableException("The request to create " + copy + " was repeated", e);
+          throw new StorageUnavailableException(
+              "The request to create " + copy + " was repeated", e);
         } catch (IOException e) {
           throw StorageException.wrap(copy, e);
         }
