@@ -20,7 +20,7 @@ The first and third were found by reading. The diff's new setting passed its seq
 | Parquet vectors and key words | 67,247 rows in 24 files with shuffled and absent columns, six integer types, decimals of 9 to 38 digits and three scales, three time units, 0 to 100% nulls, dictionaries that fall back to plain pages, texts of 0 to 300 bytes with NUL, and partition directories. Eight key types, with optional records, substrings, texts from alternating columns, and records kept across files. Whole, and in 200 KiB splits with `--where` |
 | Large dictionaries, spills | 1.5 million rows of pyarrow and DuckDB in one split with `--task-memory 64m`: a million keys, sums beyond 64 bits, mixed scales, copied and uncopied texts in one key, bad records after two emits, 5,000 emits for a row, `@GroupBy`, a key with `compareTo`, and the order of listed values |
 | Wide records | 70 optional columns, with a key on both sides of the 64th |
-| Stage results, left joins | Kept texts, `KeyValue`, decimal keys of different scales, a self-join, an empty left source, the order of both sides' values |
+| Stage results, left joins | Texts kept in a list, a field or a map, or passed to a lookup; `KeyValue`, decimal keys of different scales, a self-join, an empty left source, the order of both sides' values |
 | Iceberg | Position and equality deletes with null keys, under the same pipeline and under `map_batch` |
 | Python | Six key columns and nine aggregates, with `None`, 38 digits, sliced and dictionary arrays, and `--where`. A job that changes modules, the environment and the decimal context saw a fresh state in each of 28 maps |
 | Avro | A writer in plain Python: empty blocks, negative array counts, skipped unions, both decimal forms, 16 KiB splits. Six kinds of truncation or damage, in 4 KiB splits, each failed the job |
