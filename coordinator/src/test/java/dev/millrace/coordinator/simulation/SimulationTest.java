@@ -119,7 +119,7 @@ class SimulationTest {
   @ValueSource(booleans = {false, true})
   void invariantsHoldForReruns(boolean isPipeline) {
     Set<String> events =
-        LongStream.rangeClosed(1, Long.getLong("simulation.seedCount", 300))
+        LongStream.rangeClosed(1, Long.getLong("simulation.seedCount", isPipeline ? 400 : 300))
             .parallel()
             .mapToObj(seed -> Scenario.fromSeed(seed).withReruns())
             .map(scenario -> runScenario(isPipeline ? scenario.withPipelines() : scenario))
@@ -133,6 +133,11 @@ class SimulationTest {
             "reruns COMMITTED",
             "reruns FAILED",
             "deleted bad records");
+  }
+
+  @Test
+  void aRerunReattachesIfStorageRepeatsAWriteOfRestoredBadRecords() {
+    runScenario(Scenario.fromSeed(501).withReruns().withPipelines());
   }
 
   @Test
