@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -74,7 +75,10 @@ final class TaskLogArchive {
         Thread.sleep(Math.max(MIN_SAVE_INTERVAL_MILLIS, writtenBytes / MAX_BYTES_PER_MILLI));
       }
     } catch (InterruptedException _) {
-      saveLastChanges();
+      // Thread.interrupt() wakes this thread first, and then closes any channel that it is using.
+      CompletableFuture.runAsync(
+              this::saveLastChanges, Thread.ofPlatform().name("task-log-flush")::start)
+          .join();
     }
   }
 
