@@ -11,3 +11,5 @@ Found by a model testing the cluster.
 **Test.** `TaskLogStoreTest.aStoppingLeaderSavesTheLatestFragments`.
 
 **Cost.** Up to 1 s at a stop.
+
+**A second cause.** The test failed once under load. `Thread.interrupt()` wakes a sleeping thread first, and only then closes the channel that the thread uses, so it can close the file of the last save. That save now runs on another thread. The cause is inferred from the JDK's source; the failure was not reproduced.
