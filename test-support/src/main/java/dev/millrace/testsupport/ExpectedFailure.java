@@ -7,8 +7,8 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks a test that shows an open bug of the README's known issues. The test runs, and fails the
- * build if it passes or if it fails for another reason.
+ * Marks a test that shows an open bug in docs/known-issues.md. The test runs, and fails the build
+ * if it passes or if it fails for another reason.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.METHOD)

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stores content in the extended attributes of a directory, so that the NameNode's edit log makes
- * it durable and no DataNode is involved. docs/storage.md has the format. Thread-safe.
+ * it durable and no DataNode is involved. docs/reference/log.md has the format. Thread-safe.
  */
 final class InlineFiles {
   private static final Logger LOG = LoggerFactory.getLogger(InlineFiles.class);
