@@ -45,7 +45,7 @@ and remote reads to spare older reducers.
 | A lender's slot is as good as a free one for backups | A pause of 2 s reran maps, and a slow source's maps reran while another job waited | It counts only while no other job waits, and not against a silent worker |
 | Reducers can start as early as their fetch needs | With a large shuffle they started after the first map, when no worker's speed was known, and heavy partitions went to slow workers | A quarter of the maps must have ended. A full shuffle took 8.4, 7.8 and 7.5 s with a half, a quarter and an eighth, against 9.9 s |
 | Fetch times stay comparable | Early reducers fetch mostly while they wait, which is not timed, so every backup's fetch seemed slow and was raced again | The time is scaled by the timed part. That did not suffice, so a backup's fetch is not compared with its peers' |
-| An early group may fill all that a lender keeps | Any unevenness would spill, which the model does not charge. A shuffle of exactly that size was 5% faster in the model, but discarded 2.0% of its work on one of the four seeds of `SaturationTest` | Two thirds of it, so that shuffle does not start early. This does not remove the cause: of 12 seeds, another one discards 2.7% without an early start, and none over 0.6% before lending. A paused host makes the disks seem idle, and the stalled writers get backups. Four other prices for such backups changed nothing |
+| An early group may fill all that a lender keeps | Any unevenness would spill, which the model does not charge. A shuffle of exactly that size was 5% faster in the model, but discarded 2.0% of its work on one of the four seeds of `SaturationTest` | Two thirds of it, so that shuffle does not start early. This does not remove the cause: of 12 seeds, another one discards 2.7% without an early start, and none over 0.6% before lending. A paused host makes the disks seem idle, and the stalled writers get backups. Four other prices for such backups changed nothing. At fcb8a381, [none of 40 runs](../experiments/weaker-tests.md) discards over 0.55% |
 
 ## On machines
 

@@ -546,3 +546,19 @@ PyIceberg read a table to which concurrent jobs appended, some with repeated IDs
 Nine runs on `file:` and HDFS, with 151 jobs, 382 faults and about 1,600 damaged replicas, showed no wrong or lost row, and no duplicate append. Twelve lasting partitions ended too.
 Four reports were errors of the checker, which did not know that a repeated ID can run again. One more run on HDFS reached its time limit while jobs still committed, and has no verdict.
 The machine's load was 70 to 270, so the runs had few jobs. S3, isolated users, REST catalogs and Iceberg overwrites were not covered.
+
+## Slot lending, divided groups, ranges of replicas and receipts
+
+The same checker ran again, from a model that had written none of these. It now also requires one receipt for each commit that a client saw, consecutive run numbers, and no receipt for a job ID that never committed.
+
+| Commit | Runs on `file:` and HDFS | Jobs | Faults | Damaged replicas | Receipts | Violations |
+|---|---|---|---|---|---|---|
+| fcb8a381 | 2 and 1 | 51 | 164 | 683 | not checked | 0 |
+| 49bbd690 | 2 and 1 | 70 | 166 | 642 | 69 | 0 |
+| 19ade0ad | 1 and 1 | 48 | 96 | 705 | 46 | 0 |
+
+One more run on HDFS has no verdict, because its daemons had not been built. The checker does not count loans or divided groups: it had 120 reruns and 46 winning backups in one run, but does not show which of them borrowed a slot.
+Queues, left joins, Avro, ORC, Python aggregates, S3 and isolated users were not in the workload. The machine's load was 35 to 170.
+
+Of the 240 regression scripts, 236 passed at fcb8a381. Four of those passed only when run again: three had lacked the HDFS daemons, and one ended in its set-up under load.
+The other four are those that failed at e848b7be. Two of them use `&` or `>(...)` in `--mapper`, which e848b7be refuses with the same message ([the rule](../decisions/rule-shell.md)).

@@ -66,3 +66,22 @@ Another model compared the tests that changed after that commit. It did not run 
 | A row that contradicts its directory no longer always fails the job | **Justified.** The unreleased rule changed. The replacement asserts the rows and the refusal in three formats, with and without pruning | `PredicateRulesTest.selectsByDirectoriesWithAndWithoutPruning` |
 | The Iceberg commit simulation has other schedules | **Justified.** It is unreleased, keeps its checks, and adds a fault. Each older storage fault has a probability of 1/24 in place of 1/20 | `CommitSimulationTest` |
 | A wait for the leader before the first command; missing programs; HDFS tests in `storage-tests`; helpers extracted from two tests | **As strict.** No assertion or limit changed, and a missing program now fails CI | `IsolationIT`, `ExternalPrograms`, `ShuffleTest`, `RandomSchemaTest` |
+
+### From e848b7be to fcb8a381
+
+A model that wrote none of these changes read the diff of every existing test.
+
+| Test | Verdict | Tests |
+|---|---|---|
+| The simulated worker started every attempt that was given the extra slot | **Weaker, and restored.** A real worker runs one at a time. The simulation must now also reach borrowed slots and prefetched replicas: 3,981 and 1,362 in 3,000 seeds | `SimulatedWorker`, `SimulationTest` |
+| Reruns while the youngest reducer is on a draining worker: replaced by a test of priorities | **Narrower, and the workload is restored** with its better outcome: 15 reruns at once and no preemption, in place of 4 and 4 | `PreemptionTest.rerunsPreemptNoReducerWhileTheYoungestIsOnAnUnusableWorker` |
+| `StringCacheTest` went with its class, and so did the direct check of a dictionary's UTF-8, whose code remains | **Weaker, and restored** with the same inputs | `PageSequenceTest` |
+| One seed discarded 2.0% of its work, and a smaller size limit then took its workload out of the early start | **The test is unchanged, and hides no failure in these runs.** Seeds 201 to 224 discard at most 0.35%, and seed 217, which had 2.7%, now 0.00%. Before lending, 14 of them had at most 0.59%. With 500 maps, which do start reducers early, 16 seeds discard at most 0.55% | `SaturationTest` |
+| The simulated reducer prefers a merged file that is the only file of one of its maps | **Justified.** `FileChooser` assigns such a file to all its maps and keeps it (`isBestForSomeMap`), and that commit did not change it. A new test shows this for both orders | `ModelLocations`, `FetchPlanTest` |
+| A worker's groups need no longer fit its slots | **Justified.** Maps and reducers of one job may overlap, but a new check bounds the slots of all threads that may run user code | `RandomLeader.checkSlots` |
+| Preempted reducers: 1 to 224 became 0, and twice 1 became 0 | **Stricter,** on the same workloads | `PreemptionTest`, `ProtocolTest`, `RecoveryTest` |
+| 11 waiting reducers in place of 10; 9 snapshot records in place of 8 | **Justified.** The 90% limit is deleted and the yield is still asserted. The record is constant, and due receipts are confirmed first | `SchedulingTest`, `SubmissionTest` |
+| `KeyTableTest` and `DictionaryDecoderTest` are deleted | **As strict about results:** the order of values under eviction, and an index outside the dictionary. The two tests of the table's growth checked speed only | `AggregateBufferTest`, `HybridDecoderTest` |
+| The tutorial's test is two tests; `bin/test` runs Maven once for each module | **As strict.** The first has the old assertions. The modules come from `pom.xml`, only `system-tests` has integration tests, and the linters run in the build | `TutorialIT` |
+| Six expected failures became ordinary tests | **Stricter,** with unchanged bodies | `LastingFaultTest`, `RetryTest`, `DiskBoundTest` |
+| Pipelines with reruns: 400 seeds in place of 300, which no longer had a failed rerun | **Justified.** The old seeds still run, and the assertion is unchanged | `SimulationTest.invariantsHoldForReruns` |
