@@ -8,6 +8,7 @@ Jobs ran on one worker with three slots; the ORC and mixed-format runs used `--s
 | Wrong result | Cause | Test |
 |---|---|---|
 | After a partition column was renamed, an `Optional` with `aliases` was empty in the older directories, and `--where` dropped their rows | Directories were matched by the first name alone | `ColumnOptionsTest#readsAPartitionDirectoryByItsAlias` |
+| `--where` on an alias dropped the rows of files that have the new name | The predicate took the aliases only of a column that it named by its first name | Both tests of `ColumnOptionsTest` |
 | `millrace diff` called a row unchanged if its changed column was only in a smaller file, or in JSON rows after the first 100 | It sampled one file of each directory. It now samples every file, and a task refuses an unknown JSON member | `DiffTest#comparesAColumnOfOneFileAndRefusesAMemberAfterTheFirstRows` |
 | `--overwrite` accepted a user's `202701_15.csv` as a file to delete | The pattern of Hive's `000000_0` took any six digits | `OutputNamingTest` |
 

@@ -38,6 +38,10 @@ class ColumnOptionsTest extends LocalRunFixture {
             "1969-12-31T23:59:59.999Z\t\t\t1\n1970-01-01T00:00:01.500Z\t13.75\t4\t5\n");
     assertThat(computeParts(job, "--reducers", 1, "--where", "price < 3"))
         .containsExactly("1970-01-01T00:00:01.500Z\t3.75\t3\t3\n");
+    writeInput("e.csv", "time,price\n1500,0.25\n1500,7\n");
+    writeInput("f.json", "{\"time\":1500,\"price\":1}\n");
+    assertThat(computeParts(job, "--reducers", 1, "--where", "old_cost < 3"))
+        .containsExactly("1970-01-01T00:00:01.500Z\t3.00\t4\t4\n");
     writeInput("d.csv", "time,price\n1799280000000000,1\n");
     assertThat(captureError(1, job)).contains("outside the years 1 to 9999");
   }
@@ -55,5 +59,7 @@ class ColumnOptionsTest extends LocalRunFixture {
         .containsExactly("1970-01-01T00:00:00Z\t642\t6\t6\n");
     assertThat(computeParts(job, "--reducers", 1, "--where", "price = 20"))
         .containsExactly("1970-01-01T00:00:00Z\t40\t2\t2\n");
+    assertThat(computeParts(job, "--reducers", 1, "--where", "old_cost < 5"))
+        .containsExactly("1970-01-01T00:00:00Z\t2\t2\t2\n");
   }
 }

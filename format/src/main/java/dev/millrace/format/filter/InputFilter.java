@@ -249,11 +249,16 @@ public final class InputFilter {
     return field.kind();
   }
 
-  /** A predicate reads a column of the job under all of its names, as the job does. */
+  /** A predicate reads a column of the job under all of its names, first the predicate's. */
   private static Field addAliases(Field field, List<Field> candidates) {
     List<String> names = candidates.stream().map(Field::name).toList();
     return ColumnPath.findMatch(field.name(), names)
         .map(name -> candidates.get(names.indexOf(name)))
+        .or(
+            () ->
+                candidates.stream()
+                    .filter(own -> ColumnPath.findMatch(field.name(), own.aliases()).isPresent())
+                    .findFirst())
         .map(
             own ->
                 new Field(
@@ -264,7 +269,9 @@ public final class InputFilter {
                         .map(child -> addAliases(child, own.children()))
                         .toList(),
                     List.of(),
-                    own.aliases()))
+                    own.streamNames()
+                        .filter(name -> ColumnPath.findMatch(field.name(), List.of(name)).isEmpty())
+                        .toList()))
         .orElse(field);
   }
 
