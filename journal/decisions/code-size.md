@@ -63,5 +63,5 @@ These parts serve only speed or convenience, and are what a smaller budget would
 | Package | Before | After | How |
 |---|---|---|---|
 | `core.job` | 13 | None | Two constants moved down. `JobRestart`, `InputListings` and `RerunComparison` get what they call, in place of the registry or the driver. `JobStatuses` has the views of logged records |
-| `runtime.javajob` | 18, 8 and 2 | None | `JobLoops` has the copies of the loops, which `JobCode` had. `JobLoading` has the steps that loads share, and no class loader knows its subclasses |
+| `runtime.javajob` | 18, 8 and 2 | 4, which the decoding of results added later: `JobCode`, `StageCode`, `ResultFactory`, `ResultRows` | `JobLoops` has the copies of the loops, which `JobCode` had. `JobLoading` has the steps that loads share, and no class loader knows its subclasses |
 | `core.graph` | 12 | 12 | Kept. A job, its stages, tasks, attempts and assignments refer to each other, and the scheduler walks these references in both directions. IDs in their place would add a look-up to each step, and remove nothing |
