@@ -200,7 +200,7 @@
 | [Tables against peers](experiments/tables-against-peers.md) | Iceberg, S3 and `--where` under faults, checked with Spark, pyiceberg and DuckDB |
 | [Weakened tests](experiments/weaker-tests.md) | Tests that had lost assertions or inputs, against their earlier versions |
 | [Where the time goes](experiments/where-the-time-goes.md) | The main job on separate machines, by phase, before and after each large change |
-| [The CPU of first jobs](experiments/cpu-of-first-jobs.md) | Eight workloads beside 0.4.0, DuckDB and Comet, with every run |
+| [The CPU of first jobs](experiments/cpu-of-first-jobs.md) | Twelve workloads beside earlier builds, DuckDB and Comet, with every run. Tuning Comet removes much of the lead over it |
 | [Intermittent tests](experiments/intermittent-tests.md) | Tests that could fail by timing, under load |
 | [Answers of new features](experiments/answers-of-new-features.md) | Edge cases of the vector reader, joins, Python aggregates, Avro, ORC and the diff, against other programs |
 

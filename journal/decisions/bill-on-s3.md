@@ -2,7 +2,7 @@
 
 **Problem.** The harder target is de-duplication and the rollup from an Iceberg table with deletes into another, at half of the time and CPU of Spark with Comet, also while workers are reclaimed. It had never been measured.
 
-**Result.** It is missed: Millrace needs about as much as Comet. S3 is a small part of that, so the rest must come from the record path, and from a new worker's start.
+**Result.** It is missed: on an idle machine Millrace needs 0.84x to 0.91x of Comet's CPU time, and 0.87x to 1.01x of its wall time. S3's client is a small part of that, so the rest must come from the record path, and from a new worker's start.
 
 ## Method
 
@@ -45,6 +45,30 @@ Four workers with one core each, of which one is replaced at each quarter of the
 
 Before the changes below, six workers of two cores, of which two were replaced each time, took 27.0 s when healthy, 52.1 s when killed, and 43.4 s with notice.
 Such short jobs mostly measure a new worker's start. On one core, its first request to S3 took 5 to 16 s, beside its task and the compilers, and one download of 612 bytes ran into the timeout of 10 s.
+
+## On an idle machine
+
+6f150abf on an AMD EPYC VM of 32 cores, with new data (4,100 was added to each field's number in the generator's hash):
+`taskset -c 16-31 bench/s3/compare.py DIRECTORY --server-cores 0-15 --scratch /dev/shm/t28 --workers 4 --runs 1`, with and without `--delays`, alternating three times. Every output had DuckDB's digest.
+
+| | Millrace: seconds | CPU s | Spark: seconds | CPU s | Ratios of the medians |
+|---|---|---|---|---|---|
+| With delays | 16.4, 17.2, 18.0 | 179, 186, 201 | 19.7, 20.1, 17.2 | 241, 222, 213 | 0.87, 0.84 |
+| Without | 16.8, 17.1, 13.9 | 201, 206, 173 | 16.6, 17.4, 16.4 | 221, 227, 222 | 1.01, 0.91 |
+
+Millrace's ranges with and without delays overlap. Its first stage took 9.5 to 11.7 s and shuffled 6.8 GB, stored as 6.5, and its second took 3.3 to 4.7 s.
+It peaked at 15.0 to 15.5 GiB and sent 394 to 412 requests for each stored GB. Spark peaked at 18.9 to 19.9 GiB and sent 98 or 99.
+
+The same job on local files had needed 0.59x of Comet's CPU time. **Most of the difference from 0.91x is Comet's tuning,** which only this benchmark had. [The local runs](../experiments/cpu-of-first-jobs.md#again-at-fff580ef-with-a-tuned-comet) were on another VM of that kind:
+
+| Median CPU s on 16 cores | Millrace | Spark with Comet | Ratio |
+|---|---|---|---|
+| Local files, one worker, `--off-loopback` | 133 | 247 | 0.54 |
+| And Comet has `skipPartial` and batches of 32,768 rows | 133 | 169 | 0.79 |
+| Iceberg on S3, four workers, without delays | 201 | 222 | 0.91 |
+
+The last step adds TLS, deletes, files that Spark wrote, four sets of JVMs that each compile the job, and a first job instead of a repeated one for Spark. These were not measured separately.
+Nor was the step to the 1.04 above, which had an earlier commit, another processor, a busy machine, and one worker, with which Spark encrypts no shuffle.
 
 ## What each change gained
 

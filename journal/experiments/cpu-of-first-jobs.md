@@ -25,3 +25,42 @@ What the figures leave out:
 - Python, whose path has not changed.
 
 In the quiet third run, `wide` needed 1.17x DuckDB's CPU, so its median of 0.94x shows no lead. The join and de-duplication keep only 10 to 11.5 of the 16 cores busy.
+
+## Again at fff580ef, with a tuned Comet
+
+The same method and kind of VM, with `--seed 9917`. The VM's CPUs waited at most 7 s for the host's in a round. Each comparison alternated DuckDB, e848b7be and fff580ef, and every output's digest equals DuckDB's.
+
+| Workload | e848b7be | fff580ef | DuckDB |
+|---|---|---|---|
+| `rollup` | 26.4 / 4.41, 21.3 / 1.89, 22.4 / 1.89 | 25.0 / 4.23, 18.2 / 1.69, 20.6 / 1.91 | 27.2 / 1.90, 19.8 / 1.37, 19.4 / 1.30 |
+| `wide` | 73.7 / 6.54, 71.1 / 6.18, 63.3 / 5.37 | 60.8 / 5.22, 58.7 / 5.04, 54.7 / 4.66 | 64.4 / 4.65, 62.7 / 4.46, 67.4 / 4.85 |
+| `few` | | 6.01 / 0.76, 5.95 / 0.77, 5.79 / 0.70 | 2.57 / 0.18, 2.93 / 0.21, 2.92 / 0.20 |
+| `json` | | 24.3 / 2.08, 25.9 / 2.27, 26.8 / 2.29 | 24.6 / 2.06, 20.4 / 1.61, 21.6 / 1.81 |
+| `dedup` | 138 / 12.0, 155 / 13.5, 145 / 13.0 | 138 / 11.1, 136 / 11.6, 120 / 10.4 | 73.0 / 5.08, 80.2 / 5.80, 67.7 / 4.76 |
+| `join` | 134 / 12.4, 132 / 11.8, 129 / 12.3 | 119 / 12.6, 106 / 9.41, 95.4 / 8.61 | 25.1 / 1.87, 24.2 / 1.83, 23.4 / 1.79 |
+| `inner-join` | | 57.3 / 6.55, 60.8 / 7.28, 53.5 / 6.30 | 24.8 / 1.86, 23.3 / 1.81, 22.6 / 1.69 |
+| `hour` | | 7.58 / 2.25, 5.30 / 1.04, 5.14 / 0.92 | 1.44 / 0.23, 1.42 / 0.22, 1.29 / 0.20 |
+| `small` | | 2.33 / 0.59, 2.25 / 0.57, 2.76 / 0.61 | 1.68 / 0.15, 1.97 / 0.17, 1.80 / 0.16 |
+| `python` | | 115 / 12.9, 102 / 11.7, 108 / 12.1 | 2.11 / 0.22, 2.28 / 0.23, 2.04 / 0.19 |
+| `python-aggregates` | | 91.4 / 6.32, 90.2 / 6.22, 87.4 / 6.00 | 1.82 / 0.16, 1.68 / 0.15, 1.63 / 0.14 |
+| `python-batch` | | 129 / 8.41, 134 / 8.69, 139 / 9.09 | 20.1 / 1.40, 20.2 / 1.37, 18.8 / 1.31 |
+
+The process pool took 72.7 / 6.39, 71.7 / 6.36, 68.5 / 6.28.
+
+The other 16 cores ran `--comet --off-loopback`, with `--comet-option=-Dspark.comet.batchSize=32768` and `--comet-option=-Dspark.comet.exec.aggregate.skipPartial.enabled=true`.
+The last column is a separate session without those two options, whose outputs were not checked.
+
+| Workload | fff580ef | Comet, tuned | DuckDB | Comet, untuned |
+|---|---|---|---|---|
+| `rollup` | 26.6 / 3.74, 22.0 / 1.92, 23.9 / 2.18 | 37.4 / 3.21, 34.6 / 3.03, 36.6 / 3.29 | 33.6 / 2.70, 23.1 / 1.57, 21.9 / 1.47 | 41.8 / 3.76, 41.6 / 3.70, 39.5 / 3.61 |
+| `wide` | 69.9 / 6.18, 70.7 / 6.12, 67.0 / 5.88 | 118 / 10.1, 122 / 10.1, 114 / 9.74 | 55.4 / 3.72, 51.6 / 3.53, 54.9 / 3.90 | 128 / 10.5, 116 / 9.53, 121 / 9.68 |
+| `json` | 20.7 / 1.74, 22.9 / 1.87, 20.6 / 1.75 | 75.6 / 6.04, 90.1 / 7.39, 106 / 8.62 | 21.2 / 1.64, 21.8 / 1.62, 18.6 / 1.50 | |
+| `dedup` | 144 / 11.6, 133 / 13.6, 128 / 10.6 | 184 / 13.8, 169 / 13.0, 143 / 10.9 | 71.9 / 4.98, 70.7 / 4.88, 67.5 / 4.68 | 250 / 18.8, 232 / 16.9, 247 / 18.9 |
+| `join` | 120 / 10.2, 97.2 / 8.53, 106 / 9.23 | 94.6 / 7.62, 79.5 / 6.49, 76.0 / 6.18 | 24.3 / 1.70, 21.8 / 1.58, 20.9 / 1.52 | |
+
+- **The rollup's 0.81x of DuckDB's CPU did not repeat.** DuckDB needed 19.8 CPU s instead of 26.7, and e848b7be 22.4 instead of 21.5, which is 1.13x. fff580ef is at 1.04x. The first measurement's host was busier; whether that slowed DuckDB more was not tested.
+- **The earlier ratios to Comet were against an untuned Comet.** The two options cut its de-duplication from 247 to 169 CPU s, so Millrace needs 0.79x instead of 0.54x. They cut its rollup from 41.6 to 36.6.
+- From e848b7be to fff580ef, the medians of CPU time fell by 8% for `rollup`, 18% for `wide`, 6% for `dedup` and 20% for `join`. The ranges of `rollup` and `dedup` overlap.
+- `wide` is at 0.91x of DuckDB's CPU in the first table, and 1.27x in the second, where Millrace encrypted its shuffle and DuckDB was faster. So it still shows no lead.
+- The first `rollup` of the VM took 3.7 to 4.4 s in both builds, and the first `hour` 2.25 s. The cause was not found.
+- Comet's log had 8 to 12 lines about fallbacks in a round of 6 to 10 queries. They were counted but not read, so this run does not show that every operator was native.
