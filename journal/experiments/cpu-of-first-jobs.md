@@ -63,4 +63,4 @@ The last column is a separate session without those two options, whose outputs w
 - From e848b7be to fff580ef, the medians of CPU time fell by 8% for `rollup`, 18% for `wide`, 6% for `dedup` and 20% for `join`. The ranges of `rollup` and `dedup` overlap.
 - `wide` is at 0.91x of DuckDB's CPU in the first table, and 1.27x in the second, where Millrace encrypted its shuffle and DuckDB was faster. So it still shows no lead.
 - The first `rollup` of the VM took 3.7 to 4.4 s in both builds, and the first `hour` 2.25 s. The cause was not found.
-- Comet's log had 8 to 12 lines about fallbacks in a round of 6 to 10 queries. They were counted but not read, so this run does not show that every operator was native.
+- Comet's fallbacks were read in a separate run on one partition of other data. On Parquet only the writing of the text output is not native. On JSON, the scan and the aggregation run in Spark.
